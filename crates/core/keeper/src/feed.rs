@@ -431,10 +431,7 @@ impl Subscription {
     fn relay(&mut self, peers: &Peers, timing: Timing, now: Duration) -> Option<KeeperId> {
         let (relay, (patience, slow_at)) = (peers.relay(now), &mut self.relay_patience);
         let waited = now - self.satisfied_at;
-        // A link test fills the relay's link on purpose.
-        if peers.leaders_heartbeat(now).is_some_and(|it| it.vitals.test.is_some()) {
-            (*patience, *slow_at) = (timing.stall.max(*patience), now);
-        } else if waited > timing.silence {
+        if waited > timing.silence {
             *slow_at = now;
         } else if now - *slow_at > timing.stall * 3 {
             *patience = Duration::ZERO;

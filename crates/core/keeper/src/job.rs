@@ -20,6 +20,8 @@ pub const RUNS_MAX: usize = 3;
 /// one that needs something exclusively owns it, and hands it back in its result.
 pub struct Job {
     pub lane: Lane,
+    /// What a [`Lane::Probe`] writes, for a simulated disk to take its time over.
+    pub padding_bytes: usize,
     pub(crate) begun_at: Duration,
     /// If it has this, it may take long without having hung.
     pub(crate) progress: Option<Progress>,
@@ -34,6 +36,7 @@ pub enum Lane {
     Applier,
     Flusher,
     Maintainer,
+    Probe,
     Any,
 }
 
@@ -47,6 +50,7 @@ pub struct Done {
 
 pub(crate) enum Finished {
     Log(LogResult),
+    Probe,
     Feed(Loaded),
     Rescued(Rescued),
     /// Stored entries, read for a keeper that is recovering.
@@ -166,11 +170,17 @@ impl Job {
         lane: Lane,
         work: impl FnOnce() -> Result<Finished, store::Error> + Send + 'static,
     ) -> Self {
-        Self { lane, begun_at: Duration::ZERO, progress: None, work: Box::new(work) }
+        Self {
+            lane,
+            padding_bytes: 0,
+            begun_at: Duration::ZERO,
+            progress: None,
+            work: Box::new(work),
+        }
     }
 
     pub fn run(self) -> Done {
-        let Self { lane, begun_at, progress, work } = self;
+        let Self { lane, begun_at, progress, work, .. } = self;
         Done { lane, begun_at, progress, result: work() }
     }
 }

@@ -1,27 +1,31 @@
 //! The [`Keeper`] routes inputs to its parts, and has each of them act in turn.
 
-mod backoff;
-mod fitness;
 mod leadership;
 mod parts;
 mod reconfiguration;
 mod report;
+mod scoring;
 mod site_keys;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use dealing::Dealer;
 use membership::Desired;
-use paxos::{AcceptorId, Election, KeeperId, MemberId, Opening, Reply, Signed, Slot, Unverified};
+use paxos::{
+    AcceptorId, Election, KeeperId, MemberId, Opening, Reply, Request, Score, Signed, Slot,
+    Unverified,
+};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use store::Store;
+use wire::Message as _;
 
+use crate::bottleneck::Bottleneck;
 use crate::copies::Copies;
 use crate::feed::{Followers, Subscription};
-use crate::health::{Monitor, Scene};
 use crate::job::{Done, Finished};
 use crate::liars::Liars;
 use crate::log::Log;
@@ -32,14 +36,14 @@ use crate::outbox::{Outbox, Output};
 use crate::peers::Peers;
 use crate::pending::{Reads, Refusals, Writes};
 use crate::progress::Progress;
+use crate::ranking::{Limits, Probe, Relay, Scorer};
 use crate::repair::{CatchUpRate, ValueFetcher, ValueServer};
 use crate::settings::Settings;
 use crate::status::Offence;
 use crate::streak::Streak;
 use crate::term::{self, Context, Term};
-use backoff::Backoff;
 pub use parts::Keeper;
-use parts::{Fitness, context};
+use parts::{Candidacy, context};
 
 /// So many writes, and as many reads, may wait out an outage. They are a batch or two of work.
 const OUTAGE_REQUESTS_MAX: usize = 128;
@@ -99,9 +103,8 @@ impl Keeper {
     /// `now`, here and below, is any clock that never runs backwards. `rng` draws the seeds of
     /// dealings, so outside tests it must be seeded by the operating system.
     pub fn new(settings: Settings, store: Store, mut rng: StdRng, now: Duration) -> Self {
-        let incarnation = rng.next_u64();
+        let (incarnation, limits) = (rng.next_u64(), Limits::new(&settings));
         Self {
-            incarnation,
             out: Outbox::new(settings.id, settings.bootstrap.membership()),
             members: Members::new(settings.bootstrap.clone()),
             log: Log::new(store, now),
@@ -123,13 +126,17 @@ impl Keeper {
             ),
             liars: Liars::default(),
             lost_acceptors: LostAcceptors::default(),
-            health: Monitor::new(&settings, now),
-            fitness: Fitness::default(),
-            promise_backoff: Backoff::default(),
-            silence_backoff: Backoff::default(),
+            limits,
+            probe: Probe::new(limits, now),
+            scorer: Scorer::default(),
+            score: Score { incarnation, ..Score::default() },
+            relay: Relay::default(),
+            relayed: BTreeMap::new(),
+            candidacy: Candidacy::default(),
+            bottleneck: Bottleneck::default(),
             unserved_since: None,
             started_at: now,
-            probe_at: now,
+            term_begun_at: Duration::ZERO,
             abstain_until: now,
             retired: false,
             log_has_begun: false,
@@ -155,7 +162,7 @@ impl Keeper {
             lost_acceptors: std::mem::take(&mut self.lost_acceptors),
             retired: self.retired,
             log_has_begun: self.log_has_begun,
-            fitness: self.fitness,
+            candidacy: self.candidacy,
             ..fresh
         };
     }
@@ -175,13 +182,14 @@ impl Keeper {
             }
             Input::AcceptorReconnected(id) => {
                 let position = self.members.membership().position_of(id);
+                position.into_iter().for_each(|it| self.probe.handle_reconnection(it));
                 if let (Some(term), Some(position)) = (&mut self.term, position) {
                     term.handle_reconnection(position);
                 }
             }
             Input::Segments { to, sent, resent } => {
                 if let Some(to) = self.members.membership().position_of(to) {
-                    self.health.handle_segments(to, sent, resent, now);
+                    self.probe.handle_segments(to, sent, resent);
                 }
             }
             Input::Desire(desired, as_of) => {
@@ -216,7 +224,7 @@ impl Keeper {
             Input::FromKeeper(from, _) if self.members.reassigned.contains(&from) => {}
             Input::FromKeeper(from, message) => self.handle_message(from, message, now),
             Input::Done(done) => {
-                self.health.end_job(&done, now);
+                self.probe.end_job(&done, now);
                 match done.result {
                     Ok(finished) => self.finish(finished, now),
                     // It was a job of a term, which cannot go on without the job's parts.
@@ -244,11 +252,17 @@ impl Keeper {
         self.members.reassigned.clear();
         let mut outputs = self.out.take();
         for output in &mut outputs {
+            let mut bytes = 0;
+            let mut count = |bulk: &mut Bytes| bytes += bulk.len() as u64;
             match output {
-                Output::Run(job) => self.health.begin_job(job),
+                Output::Run(job) => self.probe.begin_job(job),
                 Output::Wrote(_, result) => self.refusals.note(result, now),
+                Output::ToAcceptor(_, Request::Probe(_)) => {}
+                Output::ToAcceptor(_, request) => request.visit_bulk(&mut count),
+                Output::ToKeeper(_, message) => message.visit_bulk(&mut count),
                 _ => {}
             }
+            self.scorer.count_sent(bytes);
         }
         outputs
     }
@@ -269,13 +283,13 @@ impl Keeper {
     fn handle_reply(&mut self, from: AcceptorId, reply: Reply, now: Duration) {
         match (reply, &mut self.term) {
             (Reply::Probed(probed), _) => {
-                self.health.handle_probed(from, probed.leaderless_for, now);
-                if self.election.handle_probed(from, probed, now) == Err(Unverified::Forged) {
+                self.probe.handle_probed(from, &probed, now);
+                if self.election.handle_probed(from, &probed, now) == Err(Unverified::Forged) {
                     self.liars.accuse(from, Offence::ForgedSignature);
                 }
+                self.relay.hear(from, probed.scores, now);
             }
             (Reply::Opening(opening), _) => self.handle_opening(from, *opening, now),
-            (Reply::Pong(sent_at), _) => self.health.handle_pong(from, sent_at, now),
             (reply, Some(term)) => term.handle_reply(from, reply, context!(self, now)),
             (_, None) => {}
         }
@@ -349,8 +363,7 @@ impl Keeper {
             {
                 tracing::info!("taking over");
                 self.election.saw(ballot);
-                let giver = self.peers.alive(now).find(|&(id, _)| id == from);
-                self.campaign(giver.and_then(|(_, it)| it.vitals.impairment), now);
+                self.campaign(now);
             }
             (Message::AskReadIndex { .. } | Message::Appended(_) | Message::Synced(_), None)
             | (Message::Feed(_) | Message::Fed { .. }, Some(_))
@@ -391,7 +404,7 @@ impl Keeper {
             (Finished::Term(ballot, finished), Some(term)) if term.lead().ballot == ballot => {
                 term.finish(finished, context!(self, now));
             }
-            (Finished::Term(..), _) => {}
+            (Finished::Term(..) | Finished::Probe, _) => {}
         }
     }
 
@@ -402,28 +415,17 @@ impl Keeper {
                 .push(restart_point(fault).map_or_else(Output::Stop, Output::StartOver));
         }
         self.note_whether_learner();
-        let (settings, log, peers) = (&self.settings, &self.log, &self.peers);
-        let held = self.term.as_ref().and_then(Term::held);
-        let is_window_full = self.term.as_ref().is_some_and(|term| term.is_window_full(now));
-        let scene = Scene {
-            settings,
-            log,
-            peers,
-            leader: self.term.as_ref().map(Term::leader),
-            held,
-            is_window_full,
-            now,
-        };
-        self.health.poll(&scene, &mut self.out);
-        self.assess_fitness(now);
-        self.give_way_if_due(now);
+        if let Some(elapsed) = self.probe.sample(&self.log, now, &mut self.out) {
+            self.score(elapsed, now);
+            self.rank(elapsed, now);
+        }
         let is_congested = self.peers.alive(now).any(|(_, heartbeat)| heartbeat.congested);
         let live_bytes = || self.log.reader().usage().live_bytes;
         self.catch_up_rate.observe(self.log.committed_bytes(), live_bytes, is_congested, now);
         self.resign_if_due(now);
         self.campaign_if_due(now);
         self.reconfigure(now);
-        let holds_on = self.holds_on(now) && !self.leaves_a_gap(now);
+        let holds_on = self.score.holds_on;
         let quorums = self.settings.quorums;
         let liars = quorums.acceptor_ids().filter(|&id| self.liars.is_known(id));
         self.lost_acceptors.expire(now);
@@ -444,8 +446,8 @@ impl Keeper {
             term.set_unopposed(unopposed_for > timeout);
             term.declare_lost(self.lost_acceptors.declared(term.leader()));
             // On a stalled disk, term after term would else add its challenges to the last one's.
-            let may_audit = !self.health.has_leftover_job();
-            let is_link_full = self.health.link_is_full();
+            let may_audit = !self.probe.has_pool_job_from_before(self.term_begun_at);
+            let is_link_full = false;
             term.poll(holds_on, may_audit, is_link_full, wall_clock, context!(self, now));
             self.lost_acceptors.observe(term.leader(), now);
         }
@@ -461,9 +463,6 @@ impl Keeper {
         let serving = leader.filter(|(_, lead)| lead.serving).map(|(id, lead)| (id, lead.ballot));
         if serving.is_some() {
             self.lost_acceptors = LostAcceptors::default();
-        }
-        if serving.is_some() {
-            (self.promise_backoff, self.silence_backoff) = Default::default();
         }
         let is_cut_off = !quorums.acceptor_ids().any(|id| self.election.is_answering(id, now));
         let Self { log, peers, settings, out, .. } = self;
@@ -520,11 +519,7 @@ impl Keeper {
             committed: self.log.committed().end(),
             committed_bytes: self.log.committed_bytes() + self.value_fetcher.received_bytes(),
             lacks_values,
-            missing_values: self.values_to_go(),
             fit: self.is_fit(),
-            usable: self.usable_acceptors(now),
-            eligible: self.is_eligible(now),
-            is_starting: self.is_starting(now),
             current: self.progress.is_keeping_up() && leader.is_some() && !lacks_values,
             lacks_votes: self.term.as_ref().is_some_and(|term| !term.leader().has_quorum()),
             lacks_space: self.term.is_some() && self.is_low_on_space(),
@@ -532,21 +527,20 @@ impl Keeper {
             congested: self.writes.are_congested(now),
             retired: self.is_retired(now),
             done_with: self.writes.done_with(),
-            holds_on: self.holds_on(now),
             site_key: self.wanted_site_key_at_hand(),
             liars: self.liars.proven(),
             log_has_begun: self.log_has_begun,
-            incarnation: self.incarnation,
             unserved_for: self.peers.unserved_for(now),
-            vitals: self.health.vitals(),
+            bottleneck: self.bottleneck.found(),
+            score: self.score,
         };
         // Writes wait for every step of a leader transfer, so none is left for the next heartbeat.
         let is_closing = leader.is_some_and(|(_, lead)| lead.closing);
-        if self.peers.own_heartbeat().is_none_or(|(last, at)| {
+        if self.peers.own_heartbeat().is_none_or(|(last, _)| {
             (last.lead, last.backup, last.retired, last.liars)
                 != (heartbeat.lead, heartbeat.backup, heartbeat.retired, heartbeat.liars)
                 || is_closing && last != heartbeat
-                || now - at >= self.settings.timing().heartbeat
+                || last.score.number != heartbeat.score.number
         }) {
             for id in self.settings.keeper_ids() {
                 self.out.send(id, Message::Heartbeat(Box::new(heartbeat)));

@@ -15,9 +15,9 @@
 //!                                   └─ then ──▶ term::replicator ─▶ acceptors
 //! ```
 
+mod bottleneck;
 mod copies;
 mod feed;
-mod health;
 mod held_bytes;
 mod job;
 mod keeper;
@@ -30,6 +30,7 @@ mod outbox;
 mod peers;
 mod pending;
 mod progress;
+mod ranking;
 mod repair;
 mod retained_log;
 mod settings;

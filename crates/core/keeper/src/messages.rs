@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use dealing::{Entry, Value};
 use paxos::{
-    AcceptorSet, Address, Addresses, Ballot, Chain, DealingId, KeeperId, KeyCheck, Slot, Tag,
+    AcceptorSet, Address, Addresses, Ballot, Chain, DealingId, KeeperId, KeyCheck, Score, Slot, Tag,
 };
 use serde::{Deserialize, Serialize};
 
@@ -95,17 +95,8 @@ pub struct Heartbeat {
     pub committed_bytes: u64,
     /// Its store is not whole.
     pub lacks_values: bool,
-    /// How many it lacks, once it has counted them, unless it is cramped. See `keeper/fitness.rs`.
-    pub missing_values: Option<u64>,
-    /// It could commit a write now, if it led and had room. See `keeper/fitness.rs`.
+    /// It could commit a write now, if it led and had room.
     pub fit: bool,
-    /// The acceptors that take its writes or, unless it leads, that it expects to.
-    pub usable: AcceptorSet,
-    /// It reaches enough acceptors to lead, and its disk keeps up.
-    pub eligible: bool,
-    /// It has only just started, and may be about to stop again. Or it has yet to count its values,
-    /// and so could fill no acceptor's gap.
-    pub is_starting: bool,
     /// It is keeping up with a leader, and so can relay the feed.
     pub current: bool,
     /// It leads, but too few acceptors vote for a write to commit.
@@ -119,65 +110,17 @@ pub struct Heartbeat {
     pub retired: bool,
     /// It will submit nothing more to the term of this ballot, and awaits no outcome from it.
     pub done_with: Option<Ballot>,
-    /// It leads or campaigns, is in touch with a quorum, and waits for nothing that another keeper
-    /// would not have to wait for. However slow the acceptors are, nobody need run against it.
-    pub holds_on: bool,
     /// The site key that the configuration wants, if this keeper has it.
     pub site_key: Option<KeyCheck>,
     /// The acceptors that it has caught lying.
     pub liars: AcceptorSet,
     /// It, or a keeper that it has heard, was given [`Input::LogHasBegun`](crate::Input::LogHasBegun).
     pub log_has_begun: bool,
-    /// Drawn at each start, since a start may forget what was committed.
-    pub incarnation: u64,
     /// How long ago it last heard a leader serve, if it has since it started.
     pub unserved_for: Option<Duration>,
-    pub vitals: Vitals,
-}
-
-/// How well a keeper's machine works. See `health/mod.rs`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Vitals {
-    /// See [`Status::impairment`](crate::Status::impairment).
-    pub impairment: Option<Trouble>,
     /// What is slow here, whether or not it is any better elsewhere. Only operators are told this.
     pub bottleneck: Option<Trouble>,
-    pub disk_delay: Duration,
-    /// A job has made no progress for so long that any other keeper would be a better leader.
-    pub is_hung: bool,
-    /// The round trip to a quorum of acceptors.
-    pub link_delay: Duration,
-    /// The acceptors that are slow to answer it, or silent.
-    pub late: AcceptorSet,
-    /// The acceptors to which it loses many packets, once there have for a while been too many for a quorum.
-    pub lossy: AcceptorSet,
-    /// The acceptors to which it has lately lost more than a very few.
-    pub unclean: AcceptorSet,
-    /// One acceptor's part of what it has lately committed.
-    pub load_bytes_per_second: u64,
-    /// The last leader's link was slow too, so no test would make this one give way.
-    pub distrusts_tests: bool,
-    pub has_room: bool,
-    /// A leader calls on the standbys to test their links.
-    pub test: Option<LinkTest>,
-    pub test_result: Option<LinkTestResult>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LinkTest {
-    /// When it began, by the leader's clock.
-    pub id: Duration,
-    pub duration: Duration,
-    /// What the leader gets through to each acceptor.
-    pub bytes_per_second: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LinkTestResult {
-    pub id: Duration,
-    pub passed: bool,
-    /// The acceptors that answer, but not much sooner than the leader's quorum does.
-    pub slow: AcceptorSet,
+    pub score: Score,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -267,11 +210,6 @@ pub struct Appended {
     /// The end of its log, and how much of that is on its disk.
     pub position: Position,
     pub synced: Slot,
-}
-
-impl LinkTest {
-    /// The id of a test that a standby takes without having been called.
-    pub(crate) const UNASKED: Duration = Duration::MAX;
 }
 
 impl Position {

@@ -1,16 +1,13 @@
 //! [`Peers`] is what the keepers last said about themselves, this one included.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
-use paxos::{Chain, KeeperId, Slot};
+use paxos::{KeeperId, Slot};
 
 use crate::messages::{Heartbeat, Lead};
+use crate::ranking::sort_best_first;
 use crate::settings::Settings;
 use crate::streak::Streak;
-
-/// Delays that are heard of get multiplied, and a faulty keeper's must not overflow.
-const DELAY_MAX: Duration = Duration::from_hours(24);
 
 pub(crate) struct Peers {
     id: KeeperId,
@@ -32,10 +29,7 @@ impl Peers {
         }
     }
 
-    pub fn hear(&mut self, from: KeeperId, mut heartbeat: Heartbeat, now: Duration) {
-        for delay in [&mut heartbeat.vitals.disk_delay, &mut heartbeat.vitals.link_delay] {
-            *delay = DELAY_MAX.min(*delay);
-        }
+    pub fn hear(&mut self, from: KeeperId, heartbeat: Heartbeat, now: Duration) {
         // What is heard just after a pause may have been sent long before.
         if heartbeat.lead.is_some_and(|lead| lead.serving)
             && !heartbeat.lacks_votes
@@ -95,36 +89,18 @@ impl Peers {
         (now - heard_at > self.max_age).then_some(heard_at)
     }
 
-    /// The other keepers that are fit to take over: the sound ones, the best informed first, and
-    /// then the impaired.
+    /// The other keepers that are fit to take over, the best first.
     pub fn successors(&self, now: Duration) -> Vec<KeeperId> {
-        let mut fit: Vec<_> = self
-            .standbys(now)
-            .filter(|&(id, heartbeat)| id != self.id && heartbeat.eligible && heartbeat.fit)
-            .collect();
-        fit.sort_by_key(|(_, it)| (it.vitals.impairment.is_some(), Reverse(it.committed)));
-        fit.into_iter().map(|(id, _)| id).collect()
-    }
-
-    /// The standbys that a leader with this `committed` log could give way to, fit or not. Unlike
-    /// successors they may lag a little, since it may be the leader's link that starves them.
-    pub fn heirs(
-        &self,
-        committed: &Chain,
-        lag_max: usize,
-        now: Duration,
-    ) -> Vec<(KeeperId, Heartbeat)> {
-        // One that is behind the trim point would start over, and then lack values.
-        let is_near = |it: &Heartbeat| {
-            it.committed + lag_max as u64 >= committed.end() && it.committed >= committed.start()
-        };
-        let mut heirs = Vec::from_iter(
-            self.others(now).filter(|(_, it)| it.eligible && it.lead.is_none() && is_near(it)),
-        );
-        heirs.sort_by_key(|(_, it)| {
-            (it.vitals.impairment.is_some(), !it.current, Reverse(it.committed))
+        let has_votes = self.own_heartbeat().is_some_and(|(it, _)| it.score.ability.has_votes);
+        let fit = self.standbys(now).filter(|&(id, it)| {
+            id != self.id
+                && it.fit
+                && it.score.is_candidate
+                && it.score.ability.has_votes >= has_votes
         });
-        heirs
+        let mut fit = Vec::from_iter(fit.map(|(id, it)| (id, it.score)));
+        sort_best_first(&mut fit);
+        fit.into_iter().map(|(id, _)| id).collect()
     }
 
     /// The standbys that are not keeping up, and the bytes that each has taken.
@@ -150,31 +126,7 @@ impl Peers {
 
     /// Each keeper's, as it was last heard.
     pub fn incarnations(&self) -> impl Iterator<Item = Option<u64>> + Clone {
-        self.heartbeats.iter().map(|heard| heard.as_ref().map(|(it, _)| it.incarnation))
-    }
-
-    /// How many standbys should get their chance to lead before one that is at `committed`.
-    /// Sound keepers go before impaired ones, then those that are not starting, and then the best informed.
-    pub fn better_candidates(
-        &self,
-        is_sound: bool,
-        is_starting: bool,
-        committed: Slot,
-        now: Duration,
-    ) -> usize {
-        let own = (is_sound, !is_starting, committed, Reverse(self.id));
-        self.candidates(now)
-            .filter(|&(id, it)| {
-                (is_fit_and_sound(&it), !it.is_starting, it.committed, Reverse(id)) > own
-            })
-            .count()
-    }
-
-    /// Whether a sound standby is better informed than this keeper would be at `committed`.
-    pub fn has_candidate_at(&self, committed: Slot, now: Duration) -> bool {
-        let own = (committed, Reverse(self.id));
-        self.candidates(now)
-            .any(|(id, it)| is_fit_and_sound(&it) && (it.committed, Reverse(id)) > own)
+        self.heartbeats.iter().map(|heard| heard.as_ref().map(|(it, _)| it.score.incarnation))
     }
 
     pub fn last_heartbeat(&self, id: KeeperId) -> Option<(Heartbeat, Duration)> {
@@ -202,17 +154,9 @@ impl Peers {
         })
     }
 
-    fn candidates(&self, now: Duration) -> impl Iterator<Item = (KeeperId, Heartbeat)> {
-        self.others(now).filter(|(_, heartbeat)| heartbeat.eligible && heartbeat.lead.is_none())
-    }
-
     fn standbys(&self, now: Duration) -> impl Iterator<Item = (KeeperId, Heartbeat)> {
         self.alive(now).filter(|(_, heartbeat)| {
             heartbeat.lead.is_none() && heartbeat.current && !heartbeat.retired
         })
     }
-}
-
-fn is_fit_and_sound(heartbeat: &Heartbeat) -> bool {
-    heartbeat.vitals.impairment.is_none() && heartbeat.fit
 }

@@ -7,8 +7,9 @@ use std::time::Duration;
 use crate::address::Addresses;
 use crate::hard_state::HardState;
 use crate::ids::{AcceptorId, Ballot, ClusterId, Incarnation, ShardId, Slot};
-use crate::messages::{Accept, Backfill, Confirm, Confirmed, Prepare, Probed, Promise};
-use crate::messages::{Release, Reply, Request, Session};
+use crate::messages::{Accept, Backfill, Confirm, Confirmed, Prepare, Probe, Probed, Promise};
+use crate::messages::{RELAYED_MAX, Relayed, Release, Reply, Request, Session};
+use crate::score::Score;
 use crate::share::{Fragment, Share};
 use crate::signed::Signed;
 use crate::statements::{Opening, Rank, Watermarks};
@@ -30,6 +31,8 @@ pub struct DiskHealth {
     pub room: crate::Room,
     /// The driver is turning shares away.
     pub full: bool,
+    /// How long it has been at its present writes.
+    pub stalled_for: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -91,6 +94,9 @@ pub struct Acceptor {
     /// The ballot and `secured` of the latest that are on disk. A heartbeat's are not.
     stored: (Ballot, Slot),
     leader_heard_at: Duration,
+    leader_has_left: bool,
+    /// Each keeper's last, and when it came. Oldest first.
+    scores: Vec<(Signed<Score>, Duration)>,
     disk: DiskHealth,
 }
 
@@ -117,6 +123,8 @@ impl Acceptor {
             hard_state,
             stored: Default::default(),
             leader_heard_at: now,
+            leader_has_left: false,
+            scores: Vec::new(),
             disk: DiskHealth::default(),
         };
         acceptor.learn(watermarks);
@@ -149,18 +157,19 @@ impl Acceptor {
         self.disk = disk;
     }
 
+    /// The keeper that prepared `ballot` has closed its connection, as a process does when it dies.
+    pub fn handle_hangup(&mut self, ballot: Ballot) {
+        self.leader_has_left |= ballot == self.hard_state.promised();
+    }
+
     /// The driver must have checked that `request` comes from a keeper.
     pub fn handle(&mut self, request: Request, now: Duration) -> Effect {
         let promised = self.hard_state.promised;
         match request {
-            Request::Probe(known) if known < self.rank() => {
+            Request::Probe(probe) if probe.known < self.rank() => {
                 Effect::Send(Reply::Opening(Box::new(self.hard_state.opening.clone())))
             }
-            Request::Probe(_) => {
-                let leaderless_for = now.saturating_sub(self.leader_heard_at);
-                Effect::Send(Reply::Probed(Probed { promised, leaderless_for }))
-            }
-            Request::Ping { sent_at, .. } => Effect::Send(Reply::Pong(sent_at)),
+            Request::Probe(probe) => self.handle_probe(&probe, now),
             Request::Prepare(prepare) => self.handle_prepare(prepare, now),
             Request::Confirm(session, _)
             | Request::Accept(session, _)
@@ -202,6 +211,28 @@ impl Acceptor {
         Session { ballot: self.hard_state.promised(), incarnation: self.incarnation }
     }
 
+    fn handle_probe(&mut self, probe: &Probe, now: Duration) -> Effect {
+        let keeper = probe.score.unverified().keeper;
+        self.scores.retain(|(score, _)| score.unverified().keeper != keeper);
+        let others = self.scores.iter().filter(|_| probe.wants_scores);
+        let scores =
+            others.map(|&(score, at)| Relayed { score, age: now.saturating_sub(at) }).collect();
+        if probe.score != Signed::default() {
+            self.scores.drain(..(self.scores.len() + 1).saturating_sub(RELAYED_MAX));
+            self.scores.push((probe.score, now));
+        }
+        Effect::Send(Reply::Probed(Probed {
+            sent_at: probe.sent_at,
+            promised: self.hard_state.promised,
+            leaderless_for: now.saturating_sub(self.leader_heard_at),
+            leader_has_left: self.leader_has_left,
+            may_vote: self.proven && self.hard_state.gap.is_empty(),
+            stalled_for: self.disk.stalled_for,
+            low_on_space: self.disk.low_on_space,
+            scores,
+        }))
+    }
+
     fn handle_prepare(&mut self, prepare: Prepare, now: Duration) -> Effect {
         let ballot = *prepare.ballot.unverified();
         if prepare.ballot.shard() != self.seat.shard {
@@ -219,6 +250,7 @@ impl Acceptor {
             self.leader_heard_at = now;
             writes = self.replace_hard_state(next);
         }
+        self.leader_has_left = false;
         let promise = Promise {
             session: self.session(),
             attempt: prepare.attempt,
@@ -235,6 +267,7 @@ impl Acceptor {
 
     fn handle_confirm(&mut self, confirm: Confirm, now: Duration) -> Effect {
         self.proven |= confirm.admitted;
+        self.leader_has_left = false;
         // A trim point must reach the hard state first. If it lay beside a repaired share alone,
         // a start could not take in those watermarks, and they would rot with the share.
         let knows_trim = confirm.watermarks.unverified().trim <= self.hard_state.span().start;

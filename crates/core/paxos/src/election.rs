@@ -28,6 +28,7 @@ struct Answer {
     witnessed: Duration,
     /// The same, but zero once a new ballot has been seen.
     leaderless_for: Duration,
+    leader_has_left: bool,
     /// After a bad signature, what it relays is ignored until then: checking it costs time.
     ignored_until: Duration,
 }
@@ -43,7 +44,7 @@ impl Election {
     pub fn handle_probed(
         &mut self,
         from: AcceptorId,
-        probed: Probed,
+        probed: &Probed,
         now: Duration,
     ) -> Result<(), Unverified> {
         if *probed.promised.unverified() > self.highest
@@ -55,6 +56,8 @@ impl Election {
         let step = answer.at.map_or(Duration::MAX, |at| (now - at).min(self.max_age / 3));
         answer.witnessed = answer.witnessed.saturating_add(step).min(probed.leaderless_for);
         (answer.at, answer.leaderless_for) = (Some(now), answer.witnessed);
+        answer.leader_has_left =
+            probed.leader_has_left && *probed.promised.unverified() == self.highest;
         Ok(())
     }
 
@@ -79,7 +82,9 @@ impl Election {
     pub fn saw(&mut self, ballot: Ballot) {
         if ballot > self.highest {
             self.highest = ballot;
-            self.answers.iter_mut().for_each(|answer| answer.leaderless_for = Duration::ZERO);
+            for answer in &mut self.answers {
+                (answer.leaderless_for, answer.leader_has_left) = (Duration::ZERO, false);
+            }
         }
     }
 
@@ -93,13 +98,22 @@ impl Election {
 
     /// Whether a prepare quorum is in reach, and has had no leader for `patience`.
     pub fn is_vacant(&self, patience: Duration, now: Duration) -> bool {
-        let answers = self.quorums.acceptor_ids().filter_map(|id| self.answer(id, now));
-        answers.filter(|answer| answer.leaderless_for >= patience).count() >= self.quorums.prepare()
+        self.quorum_says(|answer| answer.leaderless_for >= patience, now)
+    }
+
+    /// Whether a prepare quorum has seen the keeper with the highest ballot close its connection.
+    pub fn leader_has_left(&self, now: Duration) -> bool {
+        self.quorum_says(|answer| answer.leader_has_left, now)
     }
 
     pub fn next_ballot(&mut self, nonce: u64) -> Ballot {
         self.saw(Ballot { number: self.highest.number.saturating_add(1), nonce });
         self.highest
+    }
+
+    fn quorum_says(&self, holds: impl Fn(&Answer) -> bool, now: Duration) -> bool {
+        let answers = self.quorums.acceptor_ids().filter_map(|id| self.answer(id, now));
+        answers.filter(|answer| holds(answer)).count() >= self.quorums.prepare()
     }
 
     fn answer(&self, acceptor: AcceptorId, now: Duration) -> Option<&Answer> {
@@ -124,9 +138,9 @@ mod tests {
     fn campaigns_after(gap_millis: u64) -> u128 {
         let (mut election, mut now) = (election(), Duration::ZERO);
         loop {
-            let probed = Probed { promised: Signed::default(), leaderless_for: now };
+            let probed = Probed { leaderless_for: now, ..Probed::default() };
             for id in election.quorums.acceptor_ids() {
-                election.handle_probed(id, probed, now).unwrap();
+                election.handle_probed(id, &probed, now).unwrap();
             }
             if election.is_vacant(TIMEOUT, now) {
                 return now.as_millis();
@@ -147,8 +161,8 @@ mod tests {
             [(1, 1, 8, Ok(())), (2, 2, u64::MAX, Err(Unverified::Forged))]
         {
             let promised = TestKey(key).signer(ShardId(0)).sign(Ballot { number, nonce: 1 });
-            let probed = Probed { promised, leaderless_for: TIMEOUT };
-            assert_eq!(election.handle_probed(AcceptorId(acceptor), probed, TIMEOUT), result);
+            let probed = Probed { promised, leaderless_for: TIMEOUT, ..Probed::default() };
+            assert_eq!(election.handle_probed(AcceptorId(acceptor), &probed, TIMEOUT), result);
         }
         assert_eq!(election.next_ballot(0).number, 9);
     }

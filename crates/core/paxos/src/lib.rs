@@ -25,6 +25,7 @@ mod page_size;
 mod quorums;
 mod room;
 mod runs;
+mod score;
 mod share;
 mod sightings;
 mod signed;
@@ -46,6 +47,7 @@ pub use messages::{Reply, Request, Session};
 pub use page_size::PageSize;
 pub use quorums::{QuorumError, Quorums};
 pub use room::Room;
+pub use score::{Ability, Reading, Score};
 pub use share::{Fragment, Share, Sharing, Tag};
 pub use sightings::Sightings;
 #[cfg(feature = "test-key")]

@@ -13,9 +13,13 @@ use crate::acceptor_set::AcceptorSet;
 use crate::address::{Address, Addresses};
 use crate::hard_state::Displaced;
 use crate::ids::{AcceptorId, Ballot, Incarnation, Round, Slot};
+use crate::score::Score;
 use crate::share::{Fragment, Share};
 use crate::signed::Signed;
 use crate::statements::{Opening, Rank, Watermarks};
+
+/// An acceptor relays the scores of so many keepers, which is far more than a shard has.
+pub const RELAYED_MAX: usize = 16;
 
 /// One ballot's conversation with one incarnation of an acceptor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -26,9 +30,7 @@ pub struct Session {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Request {
-    /// Asks whether there is a leader, and disturbs none. The keeper knows an opening of this
-    /// rank, and an acceptor that has a later one answers with that instead.
-    Probe(Rank),
+    Probe(Box<Probe>),
     /// Opens a session. A leader also sends it to each acceptor that it had lost touch with.
     Prepare(Prepare),
     Confirm(Session, Confirm),
@@ -39,12 +41,6 @@ pub enum Request {
     Fetch(Session, Range<Slot>, u32, bool),
     /// Replaces shares that the acceptor reported as damaged.
     Repair(Session, Vec<Share>),
-    /// Measures the link. The padding is zeros, and is dropped.
-    Ping {
-        sent_at: Duration,
-        #[serde(skip)]
-        padding: Bytes,
-    },
     /// An established opening that does not list this acceptor. Unless it has a later one, it drops
     /// its shares and keeps this, to send stale keepers onward.
     Retire(Box<Signed<Opening>>),
@@ -80,16 +76,48 @@ pub enum Reply {
     },
     /// The acceptor restarted, or missed a message: the session must be opened anew.
     Lost(Session),
-    /// Repeats a ping's `sent_at`.
-    Pong(Duration),
     Fragments(Session, Fragments),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// Measures the link, and asks whether there is a leader. It disturbs none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Probe {
+    /// An acceptor that has a later opening than this answers with that instead.
+    pub known: Rank,
+    /// By the keeper's clock, for the answer to repeat.
+    pub sent_at: Duration,
+    /// For the acceptor to relay.
+    pub score: Signed<Score>,
+    /// The keeper cannot hear all the others.
+    pub wants_scores: bool,
+    /// Zeros, which are dropped.
+    #[serde(skip)]
+    pub padding: Bytes,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Probed {
+    pub sent_at: Duration,
     pub promised: Signed<Ballot>,
     /// How long ago a leader that could make progress was last heard.
     pub leaderless_for: Duration,
+    /// The keeper with the promised ballot has closed its connection since.
+    pub leader_has_left: bool,
+    /// It is proven, and has no gap.
+    pub may_vote: bool,
+    /// How long its disk has been at its present sync.
+    pub stalled_for: Duration,
+    pub low_on_space: bool,
+    /// The other keepers' latest, if they were asked for.
+    #[serde(deserialize_with = "wire::at_most::<RELAYED_MAX, _, _>")]
+    pub scores: Vec<Relayed>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Relayed {
+    pub score: Signed<Score>,
+    /// How long ago the acceptor was given it.
+    pub age: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -188,6 +216,13 @@ pub struct Fragments {
     pub fragments: Vec<Fragment>,
 }
 
+impl Request {
+    /// A probe that only asks for a later opening than `known`, and whether there is a leader.
+    pub fn probe(known: Rank) -> Self {
+        Self::Probe(Box::new(Probe { known, ..Probe::default() }))
+    }
+}
+
 impl wire::Message for Request {
     fn visit_bulk(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
         match self {
@@ -195,7 +230,7 @@ impl wire::Message for Request {
                 shares.visit_bulk(visit);
             }
             Self::Backfill(_, backfill) => backfill.fragments.visit_bulk(visit),
-            Self::Ping { padding, .. } => visit(padding),
+            Self::Probe(probe) => visit(&mut probe.padding),
             _ => {}
         }
     }

@@ -2,7 +2,7 @@
 //! wait for the disk; that is left to four threads, so that none holds up another:
 //!
 //! ```text
-//! request -> rules -+-> reply                          Probe, Ping, Confirm, refusals
+//! request -> rules -+-> reply                          Probe, Confirm, refusals
 //!                   +-> writer -+-> reply              Prepare, Accept, Repair
 //!                               +-> fetcher -> reply   Fetch, after the writes before it
 //!                               +-> collector          Release
@@ -25,9 +25,10 @@ use anyhow::{Context, anyhow};
 use config::Cluster;
 use net::{Identity, Topic};
 use parking_lot::Mutex;
-use paxos::acceptor::{Effect, Seat};
+use paxos::acceptor::{DiskHealth, Effect, Seat};
 use paxos::{
-    Acceptor, Incarnation, Incoming, MemberId, Opening, Reply, Request, ShardId, Sharing, Signed,
+    Acceptor, Ballot, Incarnation, Incoming, MemberId, Opening, Reply, Request, ShardId, Sharing,
+    Signed,
 };
 use segments::{Account, RealDisk};
 use serde_json::json;
@@ -36,7 +37,7 @@ use tracing::Instrument;
 
 use crate::share_reader::Space;
 use crate::status::{State, Status};
-use crate::workers::{self, Job};
+use crate::workers::{self, BusySince, Job};
 use crate::{Options, ShareReader, Storage};
 
 /// A leader keeps at most 32 MiB in flight, but each new session may add as much again.
@@ -55,6 +56,9 @@ struct Server {
     share_reader: ShareReader,
     writer: mpsc::Sender<Job>,
     queued_bytes: Arc<AtomicU64>,
+    busy_since: BusySince,
+    /// The last that each keeper prepared, by its name.
+    ballots: Mutex<BTreeMap<Arc<str>, Ballot>>,
     /// The scrubber and the collector end when these are dropped.
     _running: [mpsc::Sender<()>; 2],
 }
@@ -202,8 +206,13 @@ impl Host {
         };
         self.full_at.remove(&shard);
         self.servers.lock().insert(shard, server.clone());
-        let handle = move |_: &_, request, replies: &_| server.handle(request, replies);
-        self.services.insert(shard, self.listener.serve(Topic::Shard(shard), handle));
+        let left = server.clone();
+        let service = self.listener.serve_until_hangup(
+            Topic::Shard(shard),
+            move |keeper, request, replies| server.handle(keeper, request, replies),
+            move |keeper| left.handle_hangup(keeper),
+        );
+        self.services.insert(shard, service);
         Ok(())
     }
 
@@ -267,7 +276,9 @@ impl Host {
         let collector = storage.collector().clone();
         spawn("collector", Box::new(move || workers::collect(collector, halted)))?;
         let (to_fetch, to_scrub) = (share_reader.clone(), share_reader.clone());
-        spawn("writer", Box::new(move || workers::write(storage, jobs, fetcher)))?;
+        let busy_since = BusySince::default();
+        let busy = busy_since.clone();
+        spawn("writer", Box::new(move || workers::write(storage, jobs, fetcher, busy)))?;
         spawn("fetcher", Box::new(move || workers::fetch(to_fetch, fetches)))?;
         spawn("scrubber", Box::new(move || workers::scrub(to_scrub, disk, &tuning, stopped)))?;
 
@@ -275,8 +286,18 @@ impl Host {
         let rules =
             Mutex::new(Acceptor::new(seat, incarnation, hard_state, watermarks, Duration::ZERO));
         let (member, started, queued_bytes) = (node.member().id, Instant::now(), Arc::default());
-        let _running = [scrubbing, collecting];
-        Ok(Server { member, rules, started, share_reader, writer, queued_bytes, _running })
+        let (ballots, _running) = (Mutex::default(), [scrubbing, collecting]);
+        Ok(Server {
+            member,
+            rules,
+            started,
+            share_reader,
+            writer,
+            queued_bytes,
+            busy_since,
+            ballots,
+            _running,
+        })
     }
 }
 
@@ -288,12 +309,15 @@ fn is_locked(error: &anyhow::Error) -> bool {
 }
 
 impl Server {
-    fn handle(&self, mut request: Request, replies: &net::Sender<Reply>) {
+    fn handle(&self, keeper: &Arc<str>, mut request: Request, replies: &net::Sender<Reply>) {
+        if let Request::Prepare(prepare) = &request {
+            self.ballots.lock().insert(keeper.clone(), *prepare.ballot.unverified());
+        }
         let mut rules = self.rules.lock();
         let queued_bytes = self.queued_bytes.load(Ordering::Relaxed);
         // Dropped before the rules see it, a request is merely lost, and the leader will notice.
         if queued_bytes > QUEUE_BYTES_MAX
-            && !matches!(request, Request::Probe(_) | Request::Ping { .. } | Request::Confirm(..))
+            && !matches!(request, Request::Probe(_) | Request::Confirm(..))
         {
             return;
         }
@@ -301,7 +325,8 @@ impl Server {
         let is_own = |it: &Incoming| it.member.id == self.member && !it.is_joint;
         self.share_reader.set_learner(incoming.as_ref().is_some_and(is_own));
         self.share_reader.shed_shares_if_full(&mut request, &rules, queued_bytes);
-        rules.set_disk_health(self.share_reader.health());
+        let stalled_for = self.busy_since.lock().map_or(Duration::ZERO, |it| it.elapsed());
+        rules.set_disk_health(DiskHealth { stalled_for, ..self.share_reader.health() });
         let was_proven = rules.is_proven();
         match rules.handle(request, self.started.elapsed()) {
             Effect::Send(reply) => replies.send(reply),
@@ -311,6 +336,12 @@ impl Server {
         }
         if rules.is_proven() && !was_proven {
             tracing::info!("caught up, and voting from ballot {}", rules.hard_state().promised());
+        }
+    }
+
+    fn handle_hangup(&self, keeper: &str) {
+        if let Some(&ballot) = self.ballots.lock().get(keeper) {
+            self.rules.lock().handle_hangup(ballot);
         }
     }
 

@@ -188,7 +188,7 @@ impl ShareReader {
         let damaged = state.damaged.union(&state.incomplete).take(REPORTED_RANGES_MAX).collect();
         let Space { is_low, room, .. } = state.space;
         let full = (is_low || state.is_learner) && state.room_bytes() < FULL_ROOM_BYTES;
-        DiskHealth { damaged, low_on_space: is_low, room, full }
+        DiskHealth { damaged, low_on_space: is_low, room, full, ..DiskHealth::default() }
     }
 
     pub fn damaged_slots(&self) -> u64 {

@@ -35,6 +35,9 @@ const HARD_STATE_SCRUB_INTERVAL: Duration = Duration::from_secs(30);
 /// After a delay, the scrub makes up for this much of it.
 const SCRUB_LAG_MAX: Duration = Duration::from_secs(1);
 
+/// When the writer began its present group, while it is at one.
+pub type BusySince = Arc<parking_lot::Mutex<Option<Instant>>>;
+
 pub struct Job {
     effect: Effect,
     replies: net::Sender<Reply>,
@@ -81,11 +84,17 @@ impl Drop for Weight {
 }
 
 /// Group commit: whatever arrived during one sync shares the next.
-pub fn write(mut storage: Storage, jobs: Receiver<Job>, fetcher: SyncSender<Fetch>) -> Result<()> {
+pub fn write(
+    mut storage: Storage,
+    jobs: Receiver<Job>,
+    fetcher: SyncSender<Fetch>,
+    busy_since: BusySince,
+) -> Result<()> {
     let mut trim_point = storage.share_reader().span().start;
     let mut purge_at = Instant::now() + PURGE_AFTER;
     let mut scrub_at = Instant::now() + HARD_STATE_SCRUB_INTERVAL;
     while let Some(group) = next_group(&jobs) {
+        *busy_since.lock() = Some(Instant::now());
         let (mut effects, mut fetches, mut weights) = (Vec::new(), Vec::new(), Vec::new());
         for Job { effect, replies, weight } in group {
             weights.push(weight);
@@ -113,6 +122,7 @@ pub fn write(mut storage: Storage, jobs: Receiver<Job>, fetcher: SyncSender<Fetc
             storage.scrub_hard_state()?;
             scrub_at = now + HARD_STATE_SCRUB_INTERVAL;
         }
+        *busy_since.lock() = None;
     }
     Ok(())
 }

@@ -82,7 +82,7 @@ async fn ask(host: &Host, shard: ShardId, acceptor: Member, rank: Rank) -> Optio
     let link = net::dial(host.identity(), &peer, Topic::Shard(shard), on_event);
     loop {
         match events.recv().await? {
-            Event::Connected => link.send(Request::Probe(rank)),
+            Event::Connected => link.send(Request::probe(rank)),
             Event::Message(Reply::Opening(opening)) => return Some(*opening),
             Event::Message(_) => return None,
             Event::Disconnected => {}

@@ -73,11 +73,9 @@ impl ReplyQuota {
                 true
             }
             Reply::Confirmed(_, confirmed) => confirmed.damaged.len() > DAMAGED_RANGES_MAX,
-            Reply::Probed(_)
-            | Reply::Pong(_)
-            | Reply::Accepted { .. }
-            | Reply::Outbid { .. }
-            | Reply::Lost(_) => false,
+            Reply::Probed(_) | Reply::Accepted { .. } | Reply::Outbid { .. } | Reply::Lost(_) => {
+                false
+            }
         };
         let size = if is_large { REPLIES_MAX / LARGE_REPLIES_MAX } else { 1 };
         let room = self.room.clone().try_acquire_many_owned(size).ok()?;
@@ -178,7 +176,7 @@ mod tests {
             }
             // Once this has given its room back, all mail has been looked at.
             let quota = ReplyQuota::new(MemberId(1));
-            mailbox.send(quota.admit(Reply::Pong(Duration::ZERO)).unwrap()).unwrap();
+            mailbox.send(quota.admit(Reply::Probed(Default::default())).unwrap()).unwrap();
             while quota.room.available_permits() < REPLIES_MAX as usize {
                 std::thread::yield_now();
             }

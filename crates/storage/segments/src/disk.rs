@@ -68,6 +68,12 @@ pub trait Disk: Send + Sync {
 
     fn sync_names(&self) -> io::Result<()>;
 
+    /// Writes about so many bytes, but at least a block, to a file that has no name, and syncs them.
+    /// A simulated disk leaves that to the simulator.
+    fn probe(&self, _bytes: usize) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Runs `job` side by side with the caller. A simulated disk runs it first.
     fn start(&self, job: Job) {
         job();

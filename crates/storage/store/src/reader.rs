@@ -209,6 +209,15 @@ impl Reader {
             || self.shared.awaits_space.load(Ordering::Relaxed)
     }
 
+    /// Writes and syncs about so many bytes beside the log, for the caller to time. A disk that is
+    /// nearly full is given one block, or nothing.
+    pub fn probe(&self, bytes: usize) -> Result<()> {
+        match self.shared.disk.probe(bytes.min(self.ample_bytes() as usize)).map_err(Error::from) {
+            Err(error) if error.is_disk_full() => Ok(()),
+            result => result,
+        }
+    }
+
     /// The log's files. [`Usage::log_bytes`] is what they would hold if the store were whole.
     pub fn bytes_on_disk(&self) -> u64 {
         self.shared.entries.bytes_on_disk()

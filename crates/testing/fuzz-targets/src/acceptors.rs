@@ -143,7 +143,7 @@ fn script() -> Vec<Request> {
         Request::Accept(session(1), accept(NUMBER, 1, 0..2)),
         Request::Accept(session(1), accept(NUMBER, 1, 2..4)),
         Request::Confirm(session(1), confirm),
-        Request::Probe(Default::default()),
+        Request::probe(Default::default()),
         prepare(2),
         Request::Fetch(session(2), Slot(0)..Slot(4), u32::MAX, true),
         Request::Accept(session(2), later.clone()),

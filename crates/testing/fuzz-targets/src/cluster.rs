@@ -57,12 +57,15 @@ pub const KEEPER_MESSAGES: Target = Target {
         let (request_id, committed) = (RequestId(1), Slot(1));
         let script = [
             Message::Heartbeat(Box::new(Heartbeat {
-                holds_on: true,
                 lacks_space: false,
-                vitals: Default::default(),
+                score: paxos::Score {
+                    ballot: Some(session(2).ballot),
+                    holds_on: true,
+                    is_candidate: true,
+                    ..Default::default()
+                },
                 lead,
                 committed,
-                eligible: true,
                 current: true,
                 ..Heartbeat::default()
             })),

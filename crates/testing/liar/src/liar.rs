@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use paxos::acceptor::Seat;
-use paxos::messages::{Accept, Confirmed, Fetched, Fragments, Probed, Promise};
+use paxos::messages::{Accept, Confirmed, Fetched, Fragments, Probed, Promise, Relayed};
 use paxos::{Ballot, Incarnation, KeeperId, Opening, Reply, Request, Round, Session, Signed};
 use paxos::{Displaced, Fragment, Slot, Statement, Watermarks};
 use rand::{Rng, RngExt};
@@ -114,11 +114,7 @@ impl Liar {
         }
         match reply {
             // It has answered for itself.
-            Reply::Probed(_)
-            | Reply::Opening(_)
-            | Reply::Pong(_)
-            | Reply::Fetched(..)
-            | Reply::Fragments(..) => {}
+            Reply::Probed(_) | Reply::Opening(_) | Reply::Fetched(..) | Reply::Fragments(..) => {}
             _ if agrees(lies) => return Vec::new(),
             _ => {}
         }
@@ -128,7 +124,7 @@ impl Liar {
     fn remember(&mut self, request: &Request) {
         let memory = &mut self.memory;
         match request {
-            Request::Probe(_) | Request::Ping { .. } | Request::Retire(_) => {}
+            Request::Probe(_) | Request::Retire(_) => {}
             Request::Prepare(prepare) => self.session.ballot = *prepare.ballot.unverified(),
             Request::Confirm(session, _) | Request::Fetch(session, ..) => self.session = *session,
             Request::Repair(session, _)
@@ -149,7 +145,7 @@ impl Liar {
     /// What it says besides its answer.
     fn volunteer(&mut self, request: &Request, lies: &[Lie], rng: &mut impl Rng) -> Vec<Outgoing> {
         let mut replies = Vec::new();
-        if matches!(request, Request::Ping { .. } | Request::Retire(_)) {
+        if matches!(request, Request::Retire(_)) {
             return replies;
         }
         let is_probe = matches!(request, Request::Probe(_));
@@ -159,7 +155,8 @@ impl Liar {
                     let count = self.stage.plot.flood.min(FALSE_PROBES_MAX) as u32;
                     for step in 0..count {
                         let (promised, leaderless_for) = (self.invent_ballot(rng), Duration::ZERO);
-                        let reply = Reply::Probed(Probed { promised, leaderless_for });
+                        let reply =
+                            Reply::Probed(Probed { promised, leaderless_for, ..Probed::default() });
                         let delay = self.election_timeout / 7 * step / count;
                         replies.push(Outgoing { reply, delay });
                     }
@@ -167,7 +164,7 @@ impl Liar {
                 StolenBallot => {
                     let stolen = self.loot.piles().ballots.pick(rng);
                     let promised = self.pass_off(stolen.unwrap_or_default(), rng);
-                    let probed = Probed { promised, leaderless_for: Duration::ZERO };
+                    let probed = Probed { promised, ..Probed::default() };
                     let outbid = Reply::Outbid { promised };
                     replies.push(if is_probe { Reply::Probed(probed) } else { outbid }.into());
                 }
@@ -270,7 +267,6 @@ impl Liar {
                 }
             }
             Request::Probe(_)
-            | Request::Ping { .. }
             | Request::Repair(..)
             | Request::Retire(_)
             | Request::FetchFragments(..)
@@ -288,9 +284,7 @@ impl Liar {
         lies: &[Lie],
         rng: &mut impl Rng,
     ) -> Option<Outgoing> {
-        if !matches!(reply, Reply::Probed(_) | Reply::Pong(_) | Reply::Confirmed(..))
-            || rng.random_ratio(1, 20)
-        {
+        if !matches!(reply, Reply::Probed(_) | Reply::Confirmed(..)) || rng.random_ratio(1, 20) {
             self.loot.piles().replies.add(&reply);
         }
         let honest = matches!(reply, Reply::Promise(_)).then(|| reply.clone());
@@ -317,8 +311,17 @@ impl Liar {
 
     fn falsify(&mut self, reply: &mut Reply, lie: Lie, rng: &mut impl Rng) {
         match (lie, reply) {
-            (Vacant, Reply::Probed(probed)) => probed.leaderless_for = Duration::MAX,
-            (Overclaim, Reply::Pong(sent_at)) => *sent_at = Duration::MAX,
+            (Vacant, Reply::Probed(probed)) => {
+                (probed.leaderless_for, probed.leader_has_left) = (Duration::MAX, true);
+                probed.scores.clear();
+            }
+            (Occupied, Reply::Probed(probed)) => {
+                let old = self.loot.piles().scores.pick(rng);
+                probed.scores =
+                    Vec::from_iter(old.map(|score| Relayed { score, age: Duration::ZERO }));
+            }
+            (LowOnSpace, Reply::Probed(probed)) => probed.low_on_space = true,
+            (Overclaim, Reply::Probed(probed)) => probed.sent_at = Duration::MAX,
             (Overclaim, Reply::Confirmed(_, confirmed)) => confirmed.round = Round(u64::MAX),
             (Overclaim, Reply::Accepted { version, matched, .. }) => {
                 *version = version.saturating_add(rng.random_ratio(1, 4).into());
@@ -326,7 +329,7 @@ impl Liar {
             }
             (Wiped, reply @ Reply::Opening(_)) => {
                 let (promised, leaderless_for) = (Signed::default(), Duration::MAX);
-                *reply = Reply::Probed(Probed { promised, leaderless_for });
+                *reply = Reply::Probed(Probed { promised, leaderless_for, ..Probed::default() });
             }
             (Overclaim, Reply::Fetched(_, it)) => it.slots.end = far_beyond(it.slots.end, rng),
             (StaleRound, Reply::Confirmed(_, confirmed)) => {

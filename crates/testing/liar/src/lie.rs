@@ -21,9 +21,11 @@ pub enum Lie {
     Outbid,
     /// The same with a real ballot, from any shard.
     StolenBallot,
-    /// Tells standbys that there has been no leader for ages.
+    /// Tells standbys that there has been no leader for ages, and that the last has hung up.
+    /// Relays no scores.
     Vacant,
-    /// Tells standbys, over and over, that a new campaign has just begun.
+    /// Tells standbys, over and over, that a new campaign has just begun. Relays old scores, from
+    /// any shard, as new.
     Occupied,
 
     // About its votes.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
-use paxos::{Ballot, Fragment, Opening, Reply, Request, Share, Signed, Watermarks};
+use paxos::{Ballot, Fragment, Opening, Reply, Request, Score, Share, Signed, Watermarks};
 use rand::{Rng, RngExt};
 
 /// Of each kind. The oldest half stays for good, and the rest is the newest.
@@ -19,6 +19,7 @@ pub(crate) struct Piles {
     pub ballots: Pile<Signed<Ballot>>,
     pub openings: Pile<Signed<Opening>>,
     pub watermarks: Pile<Signed<Watermarks>>,
+    pub scores: Pile<Signed<Score>>,
     pub shares: Pile<Share>,
     pub fragments: Pile<Fragment>,
     pub replies: Pile<Reply>,
@@ -49,11 +50,8 @@ impl Loot {
             Request::Retire(opening) => piles.openings.add(opening),
             Request::Backfill(_, backfill) => piles.watermarks.add(&backfill.watermarks),
             Request::Release(_, release) => piles.watermarks.add(&release.watermarks),
-            Request::Probe(_)
-            | Request::Ping { .. }
-            | Request::Fetch(..)
-            | Request::FetchFragments(..)
-            | Request::Repair(..) => {}
+            Request::Probe(probe) => piles.scores.add(&probe.score),
+            Request::Fetch(..) | Request::FetchFragments(..) | Request::Repair(..) => {}
         }
     }
 }

@@ -73,6 +73,8 @@ pub enum Packet {
     Reply(AcceptorId, KeeperId, Reply),
     Message(KeeperId, KeeperId, Message),
     Reconnection(AcceptorId, KeeperId),
+    /// The connection of the keeper with this ballot has closed.
+    Hangup(KeeperId, AcceptorId, paxos::Ballot),
 }
 
 impl Network {
@@ -225,7 +227,9 @@ impl Context {
 impl Packet {
     pub fn ends(&self) -> (Node, Node) {
         match *self {
-            Self::Request(from, to, _) => (Node::Keeper(from), Node::Acceptor(to)),
+            Self::Request(from, to, _) | Self::Hangup(from, to, _) => {
+                (Node::Keeper(from), Node::Acceptor(to))
+            }
             Self::Reply(from, to, _) | Self::Reconnection(from, to) => {
                 (Node::Acceptor(from), Node::Keeper(to))
             }
@@ -236,8 +240,8 @@ impl Packet {
     pub fn is_heartbeat(&self) -> bool {
         matches!(
             self,
-            Self::Request(_, _, Request::Probe(_) | Request::Ping { .. } | Request::Confirm(..))
-                | Self::Reply(_, _, Reply::Probed(_) | Reply::Pong(_) | Reply::Confirmed(..))
+            Self::Request(_, _, Request::Probe(_) | Request::Confirm(..))
+                | Self::Reply(_, _, Reply::Probed(_) | Reply::Confirmed(..))
                 | Self::Message(_, _, Message::Heartbeat(_) | Message::Follow(_))
         )
     }
@@ -259,7 +263,9 @@ impl Packet {
         match self.clone() {
             Self::Request(_, _, mut request) => request.visit_bulk(&mut count),
             Self::Reply(_, _, mut reply) => reply.visit_bulk(&mut count),
-            Self::Message(_, _, Message::Outcomes(..)) | Self::Reconnection(..) => {}
+            Self::Message(_, _, Message::Outcomes(..))
+            | Self::Reconnection(..)
+            | Self::Hangup(..) => {}
             Self::Message(_, _, mut message) => message.visit_bulk(&mut count),
         }
         bytes
@@ -329,14 +335,14 @@ impl fmt::Display for Packet {
             Self::Reply(_, _, reply) => describe_reply(reply, f),
             Self::Message(_, _, message) => describe_message(message, f),
             Self::Reconnection(..) => f.write_str("reconnected"),
+            Self::Hangup(..) => f.write_str("hung up"),
         }
     }
 }
 
 fn describe_request(request: &Request, f: &mut fmt::Formatter<'_>) -> fmt::Result {
     match request {
-        Request::Ping { padding, .. } => write!(f, "ping of {} bytes", padding.len()),
-        Request::Probe(_) => write!(f, "probe"),
+        Request::Probe(probe) => write!(f, "probe of {} bytes", probe.padding.len()),
         Request::Retire(opening) => describe_opening(opening, f),
         Request::Prepare(prepare) => {
             write!(f, "prepare {} #{}", prepare.ballot.unverified(), prepare.attempt)
@@ -390,7 +396,6 @@ fn describe_reply(reply: &Reply, f: &mut fmt::Formatter<'_>) -> fmt::Result {
             write!(f, "fetched {shares} of {}..{}", slots.start, slots.end)
         }
         Reply::Outbid { promised } => write!(f, "outbid by {}", promised.unverified()),
-        Reply::Pong(_) => write!(f, "pong"),
         Reply::Lost(session) => write!(f, "lost the session of {}", session.ballot),
     }
 }

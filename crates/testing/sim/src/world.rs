@@ -143,7 +143,20 @@ impl World {
         }
     }
 
+    /// The acceptors see a keeper's connections close, as when its process dies and its machine does not.
+    pub fn hang_up(&mut self, id: KeeperId) {
+        if let Some(ballot) = self.keepers[usize::from(id.0)].ballot() {
+            self.acceptors.iter().for_each(|to| self.cx.send(Packet::Hangup(id, to.id, ballot)));
+        }
+    }
+
     pub fn kill(&mut self, node: Node) {
+        if let Node::Keeper(id) = node
+            && self.cx.is_stormy()
+            && self.cx.dice.random()
+        {
+            self.hang_up(id);
+        }
         match node {
             Node::Keeper(id) => self.keepers[usize::from(id.0)].kill(),
             Node::Acceptor(id) => self.acceptors[id.index()].kill(),
@@ -173,6 +186,7 @@ impl World {
             Packet::Message(from, to, message) => {
                 return self.keepers[usize::from(to.0)].hear(from, message, cx);
             }
+            Packet::Hangup(_, to, ballot) => return self.acceptors[to.index()].hang_up(ballot),
             Packet::Reconnection(from, to) => {
                 (to, Input::AcceptorReconnected(Node::Acceptor(from).id()))
             }

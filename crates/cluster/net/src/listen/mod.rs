@@ -40,7 +40,7 @@ pub async fn listen(
     let address = identity.node.listen_address();
     let (routes, told) = (Arc::<Routes>::default(), identity.clone());
     let learn = move |_: &Arc<str>, heard: Directory, _: &Sender<Directory>| told.learn(&heard);
-    let _directory = Service::new(&routes, Topic::Directory, learn);
+    let _directory = Service::new(&routes, Topic::Directory, learn, |_| {});
     let server = Server::new(identity.clone(), Box::new(status), routes.clone());
     let (port, task) = Arc::new(server)
         .open(address)
@@ -57,7 +57,17 @@ impl Listener {
         topic: Topic,
         on_message: impl Fn(&Arc<str>, In, &Sender<Out>) + Send + Sync + 'static,
     ) -> Service {
-        Service::new(&self.routes, topic, on_message)
+        self.serve_until_hangup(topic, on_message, |_| {})
+    }
+
+    /// Also gives `on_hangup` the name of a keeper whose end has closed or reset its link.
+    pub fn serve_until_hangup<In: Message + 'static, Out: Message + 'static>(
+        &self,
+        topic: Topic,
+        on_message: impl Fn(&Arc<str>, In, &Sender<Out>) + Send + Sync + 'static,
+        on_hangup: impl Fn(&str) + Send + Sync + 'static,
+    ) -> Service {
+        Service::new(&self.routes, topic, on_message, on_hangup)
     }
 
     /// Tells `on_demand` of each topic that a keeper calls about in vain. It will call again.
@@ -80,6 +90,7 @@ impl Service {
         routes: &Arc<Routes>,
         topic: Topic,
         on_message: impl Fn(&Arc<str>, In, &Sender<Out>) + Send + Sync + 'static,
+        on_hangup: impl Fn(&str) + Send + Sync + 'static,
     ) -> Self {
         let on_message = Arc::new(on_message);
         let open = Arc::new(move |keeper: Arc<str>, outbox| -> Reader {
@@ -90,7 +101,7 @@ impl Service {
             })
         });
         let (_alive, alive) = watch::channel(());
-        routes.by_topic.lock().insert(topic, Route { open, alive });
+        routes.by_topic.lock().insert(topic, Route { open, on_hangup: Arc::new(on_hangup), alive });
         Self { routes: routes.clone(), topic, _alive }
     }
 }

@@ -69,6 +69,7 @@ pub struct Routes {
 pub struct Route {
     /// Makes the reader of a new link, given the caller's name and the way back.
     pub open: Arc<dyn Fn(Arc<str>, Arc<Outbox>) -> Reader + Send + Sync>,
+    pub on_hangup: Arc<dyn Fn(&str) + Send + Sync>,
     pub alive: watch::Receiver<()>,
 }
 
@@ -173,12 +174,16 @@ impl Server {
     ) -> Error {
         let outbox = Arc::new(Outbox::default());
         let link = Link::open(&self.identity, End::Listener, &keeper, &outbox);
-        let reader = (route.open)(keeper, outbox.clone());
-        tokio::select! {
+        let reader = (route.open)(keeper.clone(), outbox.clone());
+        let error = tokio::select! {
             biased;
-            _ = route.alive.changed() => Error::Closed,
+            _ = route.alive.changed() => return Error::Closed,
             error = link.run(&place, streams, reader) => error,
+        };
+        if matches!(error, Error::Closed | Error::Io(_)) {
+            (route.on_hangup)(&keeper);
         }
+        error
     }
 
     /// Returns all of a link's connections, in order, once this one completes them.

@@ -1,88 +1,111 @@
-//! When a keeper begins and stops leading: campaigns, leader transfers and stepping down.
+//! When a keeper begins and stops leading. See `docs/leadership.md`. Nothing here bears on safety.
 
 use std::time::Duration;
 
 use paxos::leader::Shortfall;
-use paxos::{KeeperId, Request};
+use paxos::{KeeperId, Score};
 use rand::Rng;
 
 use super::parts::{Keeper, context};
 use crate::messages::{Lead, Message};
-use crate::status::Trouble;
+use crate::ranking::{Lack, lack_of, sort_best_first};
 use crate::term::{Context, Term};
 
-/// On a congested link, a lost packet holds up its connection for up to about this long.
-const GAP_ROUND_TRIPS: u32 = 4;
+/// After every other keeper, even by a clock that runs twice as fast.
+const LAST_TURN: u32 = 14;
 
-/// A leader is not taken for cut off while a share could still be crossing a link this slow.
-const LINK_BYTES_PER_SECOND_MIN: u64 = 256 << 10;
-
-/// Longer than the keeper with the last turn waits, so that the others campaign meanwhile.
-const STARTING_TIMEOUTS: u32 = 3;
+/// Waits stop doubling at 64 times their length.
+const VAIN_TERMS_MAX: u8 = 6;
 
 impl Keeper {
+    /// Once a tick. A leader that has been plainly worse than a rival for a while hands over. If it
+    /// does not, or its order is lost, the rival campaigns unasked.
+    pub(super) fn rank(&mut self, elapsed: Duration, now: Duration) {
+        let own = self.term.is_some().then_some(self.score);
+        let leader = own.or_else(|| Some(self.other_leader(now)?.0));
+        let rivals = Vec::from_iter(self.candidates(now).into_iter().filter_map(|(id, rival)| {
+            Some((id, lack_of(&leader?, &rival, &self.limits)?, rival.vain_terms))
+        }));
+        let (candidacy, ballot) = (&mut self.candidacy, leader.and_then(|it| it.ballot));
+        if std::mem::replace(&mut candidacy.ranked, ballot) != ballot {
+            candidacy.outranked_for = Duration::ZERO;
+        }
+        // It runs down as fast as up, so that a moment's lapse of the rival does not restart the wait.
+        candidacy.outranked_for = match rivals.first() {
+            Some(_) => candidacy.outranked_for + elapsed,
+            None => candidacy.outranked_for.saturating_sub(elapsed),
+        };
+        let outranked_for = candidacy.outranked_for;
+        let lack = rivals.first().map(|&(_, lack, _)| lack);
+        candidacy.lack = lack.or(candidacy.lack.filter(|_| !outranked_for.is_zero()));
+
+        let serves = self.peers.leader(now).is_some_and(|(_, lead)| lead.serving);
+        candidacy.calm_for = (candidacy.calm_for + elapsed) * u32::from(serves && lack.is_none());
+        if candidacy.calm_for > self.limits.memory || serves && own.is_some() {
+            (candidacy.vain_terms, candidacy.takeover) = (0, None);
+        }
+
+        for (turn, (heir, lack, vain_terms)) in (1..).zip(rivals) {
+            let wait = match lack {
+                Lack::Ability(_) => self.limits.grace,
+                Lack::Speed(_) => self.limits.wait,
+            };
+            let Some(overdue) = outranked_for.checked_sub(doubled(wait, vain_terms)) else {
+                continue;
+            };
+            if own.is_some() && self.peers.others(now).any(|(id, _)| id == heir) {
+                return self.give_way(heir, lack, now);
+            } else if heir == self.settings.id && overdue >= self.limits.tick * 8 * turn {
+                tracing::warn!(trouble = %lack, "taking over from a leader that does worse");
+                ballot.into_iter().for_each(|ballot| self.election.saw(ballot));
+                return self.campaign(now);
+            }
+        }
+    }
+
+    /// Keepers fill a vacancy in the order of their scores, so that they rarely duel.
     pub(super) fn campaign_if_due(&mut self, now: Duration) {
         if self.term.is_some() {
             return;
         }
-        if self.out.is_due(self.probe_at, now) {
-            self.probe_at = now + self.settings.timing().heartbeat;
-            for id in self.settings.quorums.positions() {
-                self.out.request(id, Request::Probe(self.members.rank_seen_from(id)));
-            }
+        let timeout = self.settings.tuning.election_timeout;
+        // One that has only just started has yet to hear of better keepers.
+        let has_left = self.election.leader_has_left(now) && now - self.started_at > timeout;
+        let patience = if has_left { Duration::ZERO } else { timeout };
+        // Its takeover was cut short, as by having to start over at the trim point.
+        let goes_on = self.candidacy.takeover == Some(self.election.highest_ballot());
+        if !(goes_on || self.election.is_vacant(patience, now)) || !self.is_eligible(now) {
+            return;
         }
-        let overdue = self.health.overdue_leader(&self.log, &self.peers, &self.settings, now);
-        if let Some(ballot) = overdue.filter(|&ballot| ballot >= self.election.highest_ballot())
-            && self.is_eligible(now)
-            && self.is_fit()
-        {
-            tracing::warn!(%ballot, "taking over from a leader whose link is much worse");
-            self.election.saw(ballot);
-            return self.campaign(Some(Trouble::SlowLink), now);
-        }
-        // Keepers take turns, so that they rarely duel.
-        let is_sound = self.health.vitals().impairment.is_none() && self.is_fit();
-        let (is_starting, committed) = (self.is_starting(now), self.log.committed().end());
-        let turn = self.peers.better_candidates(is_sound, is_starting, committed, now) as u32;
-        // A candidate that can be heard speaks for itself.
-        let hears_all = self.hears_all_keepers(now);
-        let backoff = if hears_all { Duration::ZERO } else { self.promise_backoff.time(now) };
-        let patience = self.settings.tuning.election_timeout * (2 + turn) / 2 + backoff;
-        // A campaign that is given up at once would only make the better keeper's wait begin anew.
-        if self.is_eligible(now)
-            && self.election.is_vacant(patience + self.deference(now), now)
-            && !self.is_taken(now)
-            && !self.is_outdone(now)
-        {
-            self.campaign(None, now);
+        // A leader whose connections were only reset is still heard.
+        let is_taken = self.other_leader(now).is_some_and(|(leader, age)| {
+            leader.holds_on && (!has_left || age < self.limits.tick * 3 / 2)
+        });
+        let mut better = self.candidates(now);
+        better.truncate(better.iter().take_while(|(id, _)| *id != self.settings.id).count());
+        // A long recovery that is soon given up would only make the better keeper's wait begin anew.
+        let is_outdone =
+            !self.score.ability.is_current && better.iter().any(|(_, it)| it.ability.is_current);
+        // If it led, it could not be told that its move is cancelled, nor find a successor.
+        let is_lone_newcomer = self.members.membership().newcomer == Some(self.settings.id)
+            && self.peers.others(now).next().is_none();
+        let turn = if is_lone_newcomer { LAST_TURN } else { better.len() as u32 };
+        let has_turn = self.election.is_vacant(patience + timeout / 2 * turn, now);
+        if goes_on || has_turn && !is_taken && !is_outdone {
+            self.campaign(now);
         }
     }
 
-    /// `inherited` is what made the last leader give way, if it did.
-    pub(super) fn campaign(&mut self, inherited: Option<Trouble>, now: Duration) {
+    pub(super) fn campaign(&mut self, now: Duration) {
         let known = self.members.opening().expect("only a keeper that may lead campaigns");
         self.election.saw(known.ballot);
         let ballot = self.election.next_ballot(self.rng.next_u64());
         tracing::info!(%ballot, committed = %self.log.committed().end(), "campaigning");
         self.term = Some(Term::new(ballot, &known, &self.log, &self.settings, now));
-        self.health.begin_term(inherited);
-    }
-
-    pub(super) fn give_way_if_due(&mut self, now: Duration) {
-        let sounder = self.health.take_heir().map(|(heir, trouble)| (heir, trouble.to_string()));
-        let heir =
-            sounder.or_else(|| self.fitter_heir(now).map(|(heir, lack)| (heir, lack.into())));
-        let (Some((heir, trouble)), Some(term)) = (heir, &mut self.term) else { return };
-        let Lead { ballot, serving, closing } = term.lead();
-        if !closing {
-            tracing::warn!(%ballot, %trouble, to = heir.0, "giving way to a keeper that will do better");
-        }
-        if serving {
-            term.transfer_leadership(heir, true, context!(self, now));
-        } else {
-            self.end_term(now);
-            self.out.send(heir, Message::TakeOver(ballot));
-        }
+        (self.score.ballot, self.score.holds_on) = (Some(ballot), true);
+        self.candidacy.takeover = self.candidacy.lack.take().map(|_| ballot);
+        self.term_begun_at = self.probe.clock();
+        self.scorer.begin_term(self.probe.clock());
     }
 
     pub(super) fn transfer_leadership(&mut self, to: Option<KeeperId>, now: Duration) {
@@ -99,7 +122,7 @@ impl Keeper {
         let Some(term) = self.term.as_mut().filter(|term| term.lead().closing) else { return };
         let (ballot, cx) = (term.lead().ballot, context!(self, now));
         if let Some(successor) = term.successor(cx) {
-            self.term.take().expect("checked above").end(cx);
+            self.end_term(now);
             self.abstain_until = now + self.settings.tuning.election_timeout / 2;
             self.out.send(successor, Message::TakeOver(ballot));
         }
@@ -112,12 +135,10 @@ impl Keeper {
         let reason = if let Some(rival) = rival.filter(|&rival| rival > leader.ballot()) {
             self.election.saw(rival);
             "another keeper has a higher ballot"
-        } else if leader.is_cut_off(now) && !self.is_in_touch(now) {
+        } else if leader.is_cut_off(now) && !self.is_in_touch() {
             "too few acceptors answer"
         } else if self.stuck_for(now) > stall * 3 {
             "recovery is stuck"
-        } else if term.is_recovering() && self.is_outdone(now) {
-            "another keeper has far less to recover"
         } else {
             return;
         };
@@ -131,92 +152,74 @@ impl Keeper {
         }
     }
 
-    /// See [`Heartbeat::holds_on`](crate::messages::Heartbeat::holds_on).
+    /// See [`Score::holds_on`].
     pub(super) fn holds_on(&self, now: Duration) -> bool {
-        self.term.is_some()
-            && self.stuck_for(now).is_zero()
-            && self.log.jammed_for(now) < self.settings.timing().stall
-            && self.is_in_touch(now)
-            && !self.is_hung_alone(now)
-    }
-
-    /// Whether another keeper holds on. If its link was congested when it last said so, a gap in its
-    /// heartbeats is to be expected, unless this keeper's link has proved better.
-    fn is_taken(&self, now: Duration) -> bool {
-        let usual = self.settings.tuning.election_timeout / 2;
-        let round_trips = if self.health.has_passed_a_test() { 0 } else { GAP_ROUND_TRIPS };
-        let mut heartbeats = self.peers.heard_within(Duration::MAX, now);
-        heartbeats.any(|(it, age)| it.holds_on && age <= usual + it.vitals.link_delay * round_trips)
-    }
-
-    /// A campaign that ends while a slow acceptor's promise is on its way was given too little
-    /// time, and so may one be that ends while a large share blocks its links. This keeper gives the
-    /// next one longer.
-    fn end_term(&mut self, now: Duration) {
-        let timeout = self.settings.tuning.election_timeout;
-        let awaits_a_promise = self.awaits_a_promise();
-        let term = self.term.take().expect("the caller has a term");
-        if awaits_a_promise {
-            self.promise_backoff.raise(now - term.begun_at(), timeout, now);
-        }
-        if self.health.silence_and_round_trip().0 > timeout {
-            self.silence_backoff.raise(now - term.begun_at(), timeout, now);
-        }
-        self.abstain_until = now + timeout;
-        term.end(context!(self, now));
-    }
-
-    /// Whether recovery is held up, and an acceptor that answers pings has yet to promise.
-    fn awaits_a_promise(&self) -> bool {
-        self.term.as_ref().filter(|term| term.stuck().is_some()).is_some_and(|term| {
-            let mut ids = self.settings.quorums.acceptor_ids();
-            ids.any(|id| self.health.is_answering(id) && term.leader().acceptor(id).is_none())
-        })
-    }
-
-    /// How long recovery has lacked something that another keeper might have. Promises are not
-    /// among those things: a rival would have to wait as long for them.
-    fn stuck_for(&self, now: Duration) -> Duration {
-        let Some((Shortfall::Shares(_), since)) = self.term.as_ref().and_then(Term::stuck) else {
-            return Duration::ZERO;
-        };
-        let grace =
-            if self.awaits_a_promise() { self.promise_backoff.time(now) } else { Duration::ZERO };
-        (now - since).saturating_sub(grace)
-    }
-
-    /// Whether a quorum of acceptors answers pings. Those queue behind shares, so a silence may be
-    /// only a slow link. A keeper that can be tested against another gets longer to find out.
-    fn is_in_touch(&self, now: Duration) -> bool {
-        let (timing, (silence, round_trip)) =
-            (self.settings.timing(), self.health.silence_and_round_trip());
-        let has_company = self.peers.others(now).next().is_some();
-        let share_bytes =
-            self.health.largest_entry_bytes() / self.settings.dealer.batch_to_share_ratio();
-        let crossing = Duration::from_secs(share_bytes / LINK_BYTES_PER_SECOND_MIN);
-        let patience =
-            timing.stall + round_trip * GAP_ROUND_TRIPS + crossing + self.silence_backoff.time(now);
-        silence
-            <= if has_company { patience } else { timing.silence + round_trip * GAP_ROUND_TRIPS }
-    }
-
-    /// Whether a sound keeper that is fit to lead has far less to recover.
-    fn is_outdone(&self, now: Duration) -> bool {
-        let far_ahead = self.log.committed().end() + self.settings.tuning.window_slots as u64;
-        self.peers.has_candidate_at(far_ahead, now)
-    }
-
-    /// See [`Heartbeat::is_starting`](crate::messages::Heartbeat::is_starting).
-    pub(super) fn is_starting(&self, now: Duration) -> bool {
-        now - self.started_at < self.settings.tuning.election_timeout * STARTING_TIMEOUTS
-            || self.log.reader().snapshot().live().is_none()
+        self.term.is_some() && self.stuck_for(now).is_zero() && self.is_in_touch()
     }
 
     pub(super) fn is_eligible(&self, now: Duration) -> bool {
         self.may_lead()
             && !self.is_retired(now)
             && now >= self.abstain_until
-            && self.log.jammed_for(now) < self.settings.timing().stall
             && self.election.is_vacant(Duration::ZERO, now)
     }
+
+    /// The keepers that could campaign, this one included, the best first.
+    fn candidates(&self, now: Duration) -> Vec<(KeeperId, Score)> {
+        let all = self.others(now).chain([(self.settings.id, self.score)]);
+        let mut all = Vec::from_iter(all.filter(|(_, it)| it.is_candidate && it.ballot.is_none()));
+        sort_best_first(&mut all);
+        all
+    }
+
+    fn give_way(&mut self, heir: KeeperId, lack: Lack, now: Duration) {
+        let term = self.term.as_mut().expect("the caller has a term");
+        let Lead { ballot, serving, closing } = term.lead();
+        if !closing {
+            tracing::warn!(%ballot, trouble = %lack, to = heir.0, "giving way to a keeper that will do better");
+        }
+        if serving {
+            term.transfer_leadership(heir, true, context!(self, now));
+        } else {
+            self.end_term(now);
+            self.out.send(heir, Message::TakeOver(ballot));
+        }
+    }
+
+    fn end_term(&mut self, now: Duration) {
+        let term = self.term.take().expect("the caller has a term");
+        let candidacy = &mut self.candidacy;
+        if let Some(Lack::Speed(slow)) = candidacy.lack.take() {
+            self.scorer.lose_term(slow, &self.score, &self.limits, self.probe.clock());
+        }
+        candidacy.vain_terms =
+            VAIN_TERMS_MAX.min(candidacy.vain_terms + u8::from(!term.lead().serving));
+        candidacy.takeover = None;
+        self.abstain_until = now + self.settings.tuning.election_timeout;
+        term.end(context!(self, now));
+    }
+
+    /// How long recovery has lacked something that another keeper might have. Promises are not
+    /// among those things: a rival would have to wait as long for them. One more promise may also bring
+    /// the shares that are lacking, so each vain term gives the next more time for it.
+    fn stuck_for(&self, now: Duration) -> Duration {
+        let Some(term) = &self.term else { return Duration::ZERO };
+        let Some((Shortfall::Shares(_), since)) = term.stuck() else { return Duration::ZERO };
+        let awaits_a_promise = (self.settings.quorums.acceptor_ids())
+            .any(|id| self.probe.is_answering(id) && term.leader().acceptor(id).is_none());
+        let grace = doubled(self.limits.grace, self.candidacy.vain_terms) - self.limits.grace;
+        (now - since).saturating_sub(grace * awaits_a_promise.into())
+    }
+
+    /// Whether a quorum answers probes. Those queue behind shares, so while the connections stand, a
+    /// silence may be only a slow link. A rival with a better one need not wait for it to end.
+    fn is_in_touch(&self) -> bool {
+        let patience = doubled(self.limits.long / 2, self.candidacy.vain_terms);
+        self.probe.silence()
+            <= if self.probe.is_disconnected() { self.limits.hung } else { patience }
+    }
+}
+
+fn doubled(wait: Duration, vain_terms: u8) -> Duration {
+    wait * (1 << vain_terms.min(VAIN_TERMS_MAX))
 }

@@ -97,7 +97,7 @@ impl Keeper {
             self.learn(later, now);
             // The acceptors have just promised this keeper, and will not look leaderless for a while.
             if self.may_lead() {
-                self.campaign(None, now);
+                self.campaign(now);
             }
         } else if let Some(opening) = leader.opening() {
             let rank = opening.unverified().rank();

@@ -60,13 +60,13 @@ impl Keeper {
             waiting_for: self.waiting_for(now).map(|awaited| self.with_cause(awaited)),
             refusing: self.refusing(now),
             bottleneck: self.bottleneck(now),
-            link_is_congested: self.health.link_is_congested(),
-            impairment: self.health.vitals().impairment,
+            link_is_congested: self.probe.link_is_congested(),
+            impairment: self.scorer.impairment(),
             unheard: self.unheard(now),
             out_of_reach: (self.settings.quorums.acceptor_ids())
-                .filter(|&id| self.term.is_none() && !self.health.is_answering(id))
+                .filter(|&id| self.term.is_none() && !self.probe.is_answering(id))
                 .collect(),
-            is_hung: self.health.vitals().is_hung,
+            is_hung: self.probe.is_hung(),
             unfit: state != State::Leader && (!self.is_fit() || is_far_behind),
             liars: self.liars.list(),
             known_liars: self.liars.proven_by_any().iter().collect(),
@@ -91,7 +91,7 @@ impl Keeper {
             .collect()
     }
 
-    /// What clients are told decides whether there is trouble. The vitals only name it.
+    /// What clients are told decides whether there is trouble. The bottleneck only names it.
     fn refusing(&self, now: Duration) -> Option<Trouble> {
         if self.peers.leaders_heartbeat(now).is_some_and(|it| it.lacks_space) {
             return Some(Trouble::LowOnSpace);
@@ -101,17 +101,17 @@ impl Keeper {
     }
 
     fn bottleneck(&self, now: Duration) -> Option<Trouble> {
-        let own_link = self.health.vitals().bottleneck.filter(|&it| it == Trouble::SlowLink);
-        own_link.or_else(|| self.peers.leaders_heartbeat(now)?.vitals.bottleneck)
+        let own_link = self.bottleneck.found().filter(|&it| it == Trouble::SlowLink);
+        own_link.or_else(|| self.peers.leaders_heartbeat(now)?.bottleneck)
     }
 
     /// Acceptors whose disks or links are slow enough lose their sessions, and then seem to be down.
     fn with_cause(&self, awaited: String) -> String {
         let quorums = self.settings.quorums;
-        let answering = quorums.acceptor_ids().filter(|&id| self.health.is_answering(id)).count();
+        let answering = quorums.acceptor_ids().filter(|&id| self.probe.is_answering(id)).count();
         let is_plausible =
             |&it: &Trouble| it != Trouble::SlowAcceptors || answering >= quorums.accept();
-        match self.health.vitals().bottleneck.filter(is_plausible) {
+        match self.bottleneck.found().filter(is_plausible) {
             Some(cause) => format!("{awaited} ({cause})"),
             None => awaited,
         }
@@ -122,7 +122,7 @@ impl Keeper {
         let are_enough = |count| count > quorums.acceptors() - quorums.accept();
         let in_reach = quorums.acceptors().saturating_sub(self.unheard(now).len());
         are_enough(in_reach)
-            .then(|| self.term.is_none() && are_enough(self.health.witnesses_of_a_leader(now)))
+            .then(|| self.term.is_none() && are_enough(self.probe.witnesses_of_a_leader().len()))
     }
 
     fn unheard(&self, now: Duration) -> Vec<AcceptorId> {

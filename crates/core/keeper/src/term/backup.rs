@@ -20,9 +20,9 @@ use std::time::Duration;
 use paxos::{Ballot, Chain, Inflights, KeeperId, Leader, Membership, Slot};
 
 use super::context::Context;
-use crate::health::{Limits, is_far_slower};
 use crate::log::weight;
 use crate::messages::{Append, Appended, Message, Position};
+use crate::ranking::{Limits, Resource, is_far_slower};
 use crate::timed_window::BYTES_MIN;
 
 pub(super) struct Backups {
@@ -332,10 +332,10 @@ impl Standby {
 
     /// If our link is as slow, the wait for this standby is what keeps our queue short.
     fn is_late_by_its_own_link(&self, cx: &Context) -> bool {
-        let vitals = |id| cx.peers.last_heartbeat(id).map(|(it, _)| it.vitals);
+        let score = |id| cx.peers.last_heartbeat(id).map(|(it, _)| it.score);
         self.is_late(cx)
-            && (vitals(self.id).zip(vitals(cx.settings.id))).is_some_and(|(its, own)| {
-                is_far_slower(its.link_delay, own.link_delay, &Limits::new(cx.settings))
+            && (score(self.id).zip(score(cx.settings.id))).is_some_and(|(its, own)| {
+                is_far_slower(Resource::Link, &its, &own, &Limits::new(cx.settings))
             })
     }
 

@@ -59,7 +59,6 @@ use value_rebuilder::ValueRebuilder;
 pub(crate) struct Term {
     leader: Leader,
     stage: Stage,
-    begun_at: Duration,
     transfer: Option<LeaderTransfer>,
     replicator: Replicator,
     auditor: Auditor,
@@ -117,7 +116,6 @@ impl Term {
                 copy_fetcher: CopyFetcher::default(),
                 stuck: None,
             },
-            begun_at: now,
             transfer: None,
             replicator: Replicator::new(settings.quorums),
             auditor: Auditor::new(settings.quorums),
@@ -155,10 +153,6 @@ impl Term {
     pub fn lead(&self) -> Lead {
         let serving = matches!(self.stage, Stage::Serving { .. });
         Lead { ballot: self.leader.ballot(), serving, closing: self.transfer.is_some() }
-    }
-
-    pub fn begun_at(&self) -> Duration {
-        self.begun_at
     }
 
     pub fn is_recovering(&self) -> bool {

@@ -276,7 +276,7 @@ impl Leader {
                 }
             }
             Reply::Outbid { promised } => self.handle_outbid(from, promised),
-            Reply::Opening(_) | Reply::Probed(_) | Reply::Pong(_) | Reply::Fragments(..) => {}
+            Reply::Opening(_) | Reply::Probed(_) | Reply::Fragments(..) => {}
         }
         self.weigh_lives();
         self.admit(now);

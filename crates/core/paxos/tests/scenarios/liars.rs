@@ -181,7 +181,6 @@ fn yes(request: &Request, machine: &Machine) -> Option<Reply> {
             Some(Reply::Fetched(*session, machine.fetch(slots.clone())))
         }
         Request::Probe(_)
-        | Request::Ping { .. }
         | Request::Repair(..)
         | Request::Retire(_)
         | Request::FetchFragments(..)

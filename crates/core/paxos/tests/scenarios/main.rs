@@ -241,10 +241,10 @@ impl Stage {
         // A standby probes all the time, and takes the first word of a ballot for a new campaign.
         for id in ids.iter().chain(ids.iter()) {
             let known = self.acceptors.machines[id.index()].acceptor().hard_state();
-            let probe = Request::Probe(known.opening.unverified().rank());
+            let probe = Request::probe(known.opening.unverified().rank());
             let (_, reply) = self.acceptors.handle(id, &probe);
             let Some(Reply::Probed(probed)) = reply else { panic!("a probe is always answered") };
-            if election.handle_probed(id, probed, now).is_err() {
+            if election.handle_probed(id, &probed, now).is_err() {
                 forgers.insert(id);
             }
         }

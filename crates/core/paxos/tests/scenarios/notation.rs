@@ -156,7 +156,6 @@ fn request(request: &Request) -> String {
     match request {
         Request::Probe(_) => "Probe".into(),
         Request::Retire(_) => "Retire".into(),
-        Request::Ping { .. } => "Ping".into(),
         Request::Prepare(_) => "Prepare".into(),
         Request::Confirm(_, it) => if it.admitted { "Confirm, admitted" } else { "Confirm" }.into(),
         Request::Accept(_, it) => {
@@ -208,7 +207,6 @@ fn reply(reply: &Reply) -> String {
         Reply::Fragments(_, it) => format!("Fragments {}", fragments(&it.fragments)),
         Reply::Fetched(_, it) => format!("Fetched {}", shares(&it.shares)),
         Reply::Outbid { promised } => format!("Outbid by {}", term(*promised.unverified())),
-        Reply::Pong(_) => "Pong".into(),
         Reply::Lost(_) => "Lost".into(),
     }
 }

@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Instant;
 
 use descriptors::{Use, wait_for};
@@ -23,6 +23,8 @@ use crate::frame::Blocks;
 use crate::{Account, without_salt};
 
 const BLOCK_BYTES: usize = 4096;
+/// A larger probe writes the same place again, and so takes no more space.
+const PROBE_FILE_BYTES_MAX: usize = 512 << 10;
 
 pub struct RealDisk {
     path: PathBuf,
@@ -33,6 +35,7 @@ pub struct RealDisk {
     account: Account,
     /// To the thread that syncs beside a writer. `None` if the disk is read-only.
     jobs: Option<mpsc::Sender<Job>>,
+    probe_file: OnceLock<RealFile>,
 }
 
 struct RealFile {
@@ -71,6 +74,7 @@ impl RealDisk {
             spares: None,
             account: Account::default(),
             jobs: None,
+            probe_file: OnceLock::new(),
         })
     }
 
@@ -174,6 +178,26 @@ impl Disk for RealDisk {
     fn sync_names(&self) -> io::Result<()> {
         let _timer = meters::SYNC_SECONDS.start_timer();
         self.folder.sync_all()
+    }
+
+    fn probe(&self, bytes: usize) -> io::Result<()> {
+        let file = match self.probe_file.get() {
+            Some(file) => file,
+            None => {
+                let cached = tempfile::tempfile_in(self.path_to_change("")?)?;
+                let direct = open_direct(format!("/proc/self/fd/{}", cached.as_raw_fd()).as_ref())?;
+                self.probe_file.get_or_init(|| RealFile { cached, direct })
+            }
+        };
+        let writes = bytes.div_ceil(PROBE_FILE_BYTES_MAX).max(1);
+        let length = (bytes / writes).max(1).next_multiple_of(BLOCK_BYTES);
+        // Not zeros, which some disks skip.
+        let blocks = Blocks::from_slice(BLOCK_BYTES, &vec![0xa5; length]);
+        (0..writes).try_for_each(|_| file.write_at(0, &blocks))?;
+        if file.length()? > length as u64 {
+            file.shorten(length as u64)?;
+        }
+        file.sync()
     }
 
     fn start(&self, job: Job) {

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use acceptor::{Contents, Options, Storage};
 use liar::{Liar, Loot, Outgoing, Plot};
@@ -53,6 +54,8 @@ struct Process {
     rules: Acceptor,
     storage: Storage,
     queue: Vec<(KeeperId, Effect)>,
+    /// Since when the first of those has waited.
+    busy_since: Duration,
     /// Some shares may be on disk twice.
     is_purging: bool,
     /// Rot struck during this purge. In the copy that will stay, it does not show yet.
@@ -124,6 +127,7 @@ impl AcceptorHost {
             rules,
             storage,
             queue,
+            busy_since: cx.now,
             is_purging,
             may_hide_rot,
             is_collecting: false,
@@ -139,6 +143,10 @@ impl AcceptorHost {
     pub fn kill(&mut self) {
         self.machine.is_up = false;
         self.process = None;
+    }
+
+    pub fn hang_up(&mut self, ballot: Ballot) {
+        self.process.iter_mut().for_each(|process| process.rules.handle_hangup(ballot));
     }
 
     pub fn is_running(&self) -> bool {
@@ -207,7 +215,8 @@ impl AcceptorHost {
     }
 
     fn handle_honestly(&mut self, from: KeeperId, mut request: Request, cx: &mut Context) {
-        let Some(Process { rules, storage, queue, released, .. }) = &mut self.process else {
+        let Some(Process { rules, storage, queue, busy_since, released, .. }) = &mut self.process
+        else {
             return;
         };
         let (was_proven, promised) = (rules.is_proven(), rules.hard_state().promised());
@@ -216,6 +225,10 @@ impl AcceptorHost {
         storage.share_reader().shed_shares_if_full(&mut request, rules, 0);
         let mut health = storage.share_reader().health();
         health.damaged.extend(self.feigned_damage.clone());
+        if queue.is_empty() {
+            *busy_since = cx.now;
+        }
+        health.stalled_for = cx.now - *busy_since;
         rules.set_disk_health(health);
         let retiring = match &request {
             Request::Retire(opening) => Some(opening.unverified().clone()),
@@ -433,6 +446,7 @@ impl AcceptorHost {
     }
 
     fn write(&mut self, process: &mut Process, cx: &mut Context) -> acceptor::Result<()> {
+        process.busy_since = cx.now;
         let all = process.queue.len();
         let group = if cx.dice.random_bool(0.8) { all } else { cx.dice.random_range(1..=all) };
         let mut effects = Vec::new();

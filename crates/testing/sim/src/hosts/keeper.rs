@@ -210,6 +210,7 @@ impl KeeperHost {
             KeeperTask::Run(job) => {
                 let unwritten = process.reader.usage().unwritten_bytes;
                 let (lane, dealt_from) = (job.lane, process.reader.usage().dealt_from);
+                let padding_bytes = job.padding_bytes as u64;
                 let done = job.run();
                 let usage = process.reader.usage();
                 if usage.dealt_from != dealt_from {
@@ -220,7 +221,7 @@ impl KeeperHost {
                     self.machine.begin_delicate_work(cx);
                     cx.moments.push((Moment::Compaction, self.id, AcceptorId::from_index(0)));
                 }
-                let written = unwritten.saturating_sub(usage.unwritten_bytes);
+                let written = unwritten.saturating_sub(usage.unwritten_bytes) + padding_bytes;
                 cx.oracle.votes.check_committed(&process.reader.chain());
                 let at = cx.after_work();
                 self.report_after(at, done, written, cx);
@@ -382,7 +383,7 @@ impl KeeperHost {
     }
 
     /// A slow disk writes in steps, so that a cure also speeds up the job that is under way.
-    fn report_after(&self, at: Duration, done: Done, bytes: u64, cx: &mut Context) {
+    fn report_after(&mut self, mut at: Duration, done: Done, bytes: u64, cx: &mut Context) {
         let per_byte = self.machine.slow_disk.per_byte;
         let step = if per_byte.is_zero() { bytes } else { bytes.min(SLOW_STEP_BYTES) };
         let task = if step < bytes {
@@ -390,7 +391,11 @@ impl KeeperHost {
         } else {
             KeeperTask::Report(done)
         };
-        cx.schedule(at + per_byte * step as u32, Event::Keeper(self.id, self.machine.life, task));
+        if step > 0 && !per_byte.is_zero() {
+            at = at.max(self.machine.disk_busy_until) + per_byte * step as u32;
+            self.machine.disk_busy_until = at;
+        }
+        cx.schedule(at, Event::Keeper(self.id, self.machine.life, task));
     }
 
     fn note_answer(&mut self, is_ok: bool, waited: Duration) {
@@ -445,10 +450,15 @@ impl KeeperHost {
                 Output::Run(job) => {
                     process.jobs += 1;
                     let mut at = self.machine.after_work(cx);
-                    if job.lane == keeper::Lane::Flusher {
+                    let mut lane = job.lane;
+                    // A probe is a sync like the flusher's, behind what is being written.
+                    if lane == keeper::Lane::Probe {
+                        (lane, at) = (keeper::Lane::Flusher, at.max(self.machine.disk_busy_until));
+                    }
+                    if lane == keeper::Lane::Flusher {
                         at = at.max(self.machine.syncs_stalled_until);
                     }
-                    at += self.machine.slow_disk.delay(job.lane);
+                    at += self.machine.slow_disk.delay(lane);
                     cx.schedule(
                         at,
                         Event::Keeper(self.id, self.machine.life, KeeperTask::Run(job)),
@@ -557,10 +567,7 @@ impl KeeperHost {
                 Request::Release(..) => Some(Moment::Release),
                 Request::Fetch(..) | Request::FetchFragments(..) => Some(Moment::Fetch),
                 Request::Repair(..) | Request::Backfill(..) => Some(Moment::Repair),
-                Request::Probe(_)
-                | Request::Ping { .. }
-                | Request::Confirm(..)
-                | Request::Retire(_) => None,
+                Request::Probe(_) | Request::Confirm(..) | Request::Retire(_) => None,
             };
             cx.moments.extend(moment.map(|moment| (moment, self.id, *to)));
         }

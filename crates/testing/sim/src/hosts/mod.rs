@@ -37,6 +37,8 @@ pub struct Machine {
     /// Unlike a stalled disk, this holds up only a keeper's flusher.
     pub syncs_stalled_until: Duration,
     pub slow_disk: SlowDisk,
+    /// A keeper's jobs take turns at a disk that is slow for each byte.
+    disk_busy_until: Duration,
     pub clock: Clock,
     /// Counts the processes that have run here, and the times that they started over.
     pub life: u64,
@@ -86,6 +88,7 @@ impl Machine {
             disk_stalled_until: Duration::ZERO,
             syncs_stalled_until: Duration::ZERO,
             slow_disk: SlowDisk::default(),
+            disk_busy_until: Duration::ZERO,
             clock: Clock { started: Duration::ZERO, rate, jumped: Duration::ZERO, wall },
             life: 0,
         }

@@ -156,7 +156,7 @@ impl World {
             if host.machine.paused_until <= self.cx.now {
                 host.handle(
                     rival,
-                    Request::Probe(Rank(Ballot { number: u64::MAX, nonce: 0 }, 0)),
+                    Request::probe(Rank(Ballot { number: u64::MAX, nonce: 0 }, 0)),
                     &mut self.cx,
                 );
             }

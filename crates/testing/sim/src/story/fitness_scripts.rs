@@ -1,4 +1,4 @@
-//! Scripts about who leads when a keeper cannot commit. See `keeper/fitness.rs`.
+//! Scripts about who leads when a keeper cannot commit. See `docs/leadership.md`.
 
 use std::time::Duration;
 
@@ -179,9 +179,9 @@ fn a_leader_that_is_low_on_space_is_replaced_by_a_keeper_that_it_cannot_hear() {
     story.require_service_beside(leader, &[]);
 }
 
-/// It reaches four acceptors that work, and one that hangs. Each try stops reads for a moment.
+/// It reaches four acceptors that work, and one that hangs. A try would stop reads for a moment.
 #[test]
-fn a_keeper_that_cannot_serve_takes_one_gap_of_a_leader_that_is_low_on_space() {
+fn a_keeper_that_cannot_serve_does_not_unseat_a_leader_that_is_low_on_space() {
     let (mut story, [leader, other, roomy]) = with_an_archive();
     let ballot = story.last_ballot();
     story.crash_for_good(&[Node::Keeper(other)]);
@@ -193,11 +193,11 @@ fn a_keeper_that_cannot_serve_takes_one_gap_of_a_leader_that_is_low_on_space() {
     story.leave_little_room(Node::Keeper(leader));
     story.wait(120 * SECOND);
     assert_eq!(story.leader(), leader);
-    assert!(story.last_ballot() <= ballot + 2, "{} elections", story.last_ballot() - ballot);
+    assert_eq!(story.last_ballot(), ballot);
 }
 
 #[test]
-fn a_keeper_that_has_tried_in_vain_takes_a_later_gap() {
+fn a_keeper_that_lacked_votes_takes_over_soon_after_it_has_them() {
     let (mut story, [leader, other, roomy]) = with_an_archive();
     let ballot = story.last_ballot();
     story.crash_for_good(&[Node::Keeper(other)]);
@@ -209,8 +209,8 @@ fn a_keeper_that_has_tried_in_vain_takes_a_later_gap() {
     story.part_until(Node::Keeper(roomy), &[acceptor(6), acceptor(7)], healed_at);
     story.leave_little_room(Node::Keeper(leader));
     story.wait(20 * SECOND);
-    assert_eq!((story.leader(), story.last_ballot()), (leader, ballot + 2));
-    story.wait(130 * SECOND);
+    assert_eq!((story.leader(), story.last_ballot()), (leader, ballot));
+    story.wait(3 * SECOND);
     assert_eq!(story.leader(), roomy);
 }
 
@@ -244,7 +244,7 @@ fn keepers_that_are_low_on_space_replace_a_dead_leader_at_once() {
 
 /// The leader serves reads, and the other would not until it is refilled.
 #[test]
-fn a_keeper_in_mid_refill_takes_no_gap_of_a_leader_that_is_low_on_space() {
+fn an_unheard_keeper_in_mid_refill_does_not_unseat_a_leader_that_is_low_on_space() {
     let (mut story, [leader, refilled, other]) = with_an_archive();
     let ballot = story.last_ballot();
     story.crash_for_good(&[Node::Keeper(other)]);
@@ -257,7 +257,7 @@ fn a_keeper_in_mid_refill_takes_no_gap_of_a_leader_that_is_low_on_space() {
 }
 
 #[test]
-fn a_keeper_that_is_low_on_space_takes_the_gap_of_an_unfit_leader() {
+fn an_unheard_keeper_that_is_low_on_space_replaces_an_unfit_leader() {
     let (mut story, [leader, refilled, other]) = with_an_archive();
     [leader, other].into_iter().for_each(|id| story.leave_little_room(Node::Keeper(id)));
     story.refill_for_ever(refilled);

@@ -21,6 +21,8 @@ mod moves;
 mod neighbours;
 mod operator;
 #[cfg(test)]
+mod ranking;
+#[cfg(test)]
 mod resending;
 #[cfg(test)]
 mod scripts;

@@ -1,4 +1,4 @@
-//! Machines that are slow and not dead. See `journal/slow-leaders.md`.
+//! Machines that are slow and not dead. See `docs/leadership.md`.
 
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ const NEVER: Duration = Duration::from_hours(1);
 const REPLACEMENT_MAX: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug)]
-enum Fault {
+pub(super) enum Fault {
     Sync(Duration),
     /// To about two fifths of the load.
     CappedDisk,
@@ -608,7 +608,7 @@ fn is_replaced(fault: Fault) {
 }
 
 /// A cluster that has settled down, and is written about 50 KB a second.
-fn busy() -> Story {
+pub(super) fn busy() -> Story {
     let mut story = calm(Tuning::default(), |scenario| {
         scenario.is_only_shard = true;
         scenario.latency = 10 * MS;
@@ -623,19 +623,19 @@ fn busy() -> Story {
     story
 }
 
-fn acceptors(numbers: std::ops::RangeInclusive<u8>) -> impl Iterator<Item = Node> {
+pub(super) fn acceptors(numbers: std::ops::RangeInclusive<u8>) -> impl Iterator<Item = Node> {
     numbers.map(|number| Node::Acceptor(AcceptorId(number)))
 }
 
 impl Story {
     /// The leader, and then the standbys in their order.
-    fn keepers(&self) -> [KeeperId; 3] {
+    pub(super) fn keepers(&self) -> [KeeperId; 3] {
         let mut keepers = [0, 1, 2].map(KeeperId);
         keepers.sort_by_key(|&id| id != self.leader());
         keepers
     }
 
-    fn afflict(&mut self, nodes: impl IntoIterator<Item = Node>, fault: Fault) {
+    pub(super) fn afflict(&mut self, nodes: impl IntoIterator<Item = Node>, fault: Fault) {
         let (mut disk, mut uplink, mut capacity) =
             (SlowDisk::default(), Uplink::default(), 1 << 40);
         match fault {
@@ -690,13 +690,13 @@ impl Story {
         self.world.keepers.iter().filter_map(|host| host.status(&self.world.cx))
     }
 
-    fn highest_ballot(&self) -> u64 {
+    pub(super) fn highest_ballot(&self) -> u64 {
         let ballots = self.world.keepers.iter().filter_map(|host| host.ballot());
         ballots.map(|it| it.number).chain(self.statuses().map(|it| it.ballot)).max().unwrap_or(0)
     }
 
     /// One of `heirs` must lead, and have saved a write that was sent to it after that.
-    fn require_heir(&mut self, heirs: &[KeeperId], fault: Fault) {
+    pub(super) fn require_heir(&mut self, heirs: &[KeeperId], fault: Fault) {
         let (began, mut led_at) = (self.world.cx.now, None);
         loop {
             assert!(self.world.cx.now - began < REPLACEMENT_MAX, "no heir in time with {fault:?}");
@@ -710,7 +710,7 @@ impl Story {
         }
     }
 
-    fn require_no_election(&mut self, time: Duration, fault: Fault) {
+    pub(super) fn require_no_election(&mut self, time: Duration, fault: Fault) {
         let ballot = self.highest_ballot();
         self.wait(time);
         assert_eq!(self.highest_ballot(), ballot, "an election with {fault:?}");

@@ -1,5 +1,5 @@
 //! Faults that last, and leave a keeper able to lead but not to commit. Another must take over.
-//! See `keeper/fitness.rs`.
+//! See `docs/leadership.md`.
 
 use std::time::Duration;
 

@@ -1,0 +1,24 @@
+//! One probe and one ranking decide who should lead. Nothing here bears on safety.
+//!
+//! ```text
+//!   probe ─▶ scorer ─▶ Score ─▶ heartbeats, or acceptors (relay) ─▶ order ─▶ keeper/leadership
+//!     ▲         │
+//!     └─ trial ─┘  pads the probe to more than the leader's load
+//! ```
+//!
+//! `docs/leadership.md` explains the whole.
+
+mod gauge;
+mod jobs;
+mod limits;
+mod order;
+mod probe;
+mod relay;
+mod scorer;
+mod trial;
+
+pub(crate) use limits::Limits;
+pub(crate) use order::{Lack, Resource, is_far_slower, lack_of, sort_best_first};
+pub(crate) use probe::Probe;
+pub(crate) use relay::Relay;
+pub(crate) use scorer::{Scene, Scorer};

@@ -1,0 +1,143 @@
+//! The one comparison of scores. Every keeper applies it to the same scores, so all reach the same
+//! verdict, on either side of a cut.
+
+use std::cmp::{Ordering, Reverse};
+use std::fmt;
+
+use paxos::{Ability, KeeperId, Reading, Score};
+
+use super::limits::Limits;
+use crate::status::Trouble;
+
+/// One probe is far slower than another if it takes so many times as long.
+const SLOWER_RATIO: u32 = 3;
+/// Each handover for want of values divides their number by this, so there are few.
+const MISSING_RATIO: u64 = 4;
+/// Scores are up to a tick old, so keepers that are both current may seem this far apart.
+const NEAR_SLOTS: u64 = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Resource {
+    Disk,
+    Link,
+}
+
+/// What makes a leader plainly worse than a rival.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Lack {
+    Ability(&'static str),
+    Speed(Resource),
+}
+
+/// The order in which keepers get their turn to lead.
+pub(crate) fn sort_best_first(keepers: &mut [(KeeperId, Score)]) {
+    let furthest = keepers.iter().map(|(_, it)| it.committed).max().unwrap_or_default();
+    keepers.sort_by_key(|&(id, it)| {
+        let Ability { works, has_votes, takes_reads, .. } = it.ability;
+        let missing = it.missing_values.unwrap_or(u64::MAX).checked_ilog(MISSING_RATIO);
+        let behind = ((furthest - it.committed) / NEAR_SLOTS).checked_ilog2();
+        let ability = (Reverse((works, has_votes, takes_reads)), missing, Reverse(it.ability));
+        (ability, it.is_impaired, it.vain_terms, it.is_starting, behind, id)
+    });
+}
+
+/// Why `rival` would plainly lead better than `leader`, if it would.
+pub(crate) fn lack_of(leader: &Score, rival: &Score, limits: &Limits) -> Option<Lack> {
+    let (own, its) = (leader.ability, rival.ability);
+    // An overload can also make a disk seem hung, or a link seem cut. But no job queues for ever.
+    let is_unproven = |it: Resource| it.is_blocked(leader, limits) && !it.of(rival).passes_trial;
+    if Resource::BOTH.into_iter().any(is_unproven) && leader.disk.time < limits.long / 2 {
+        return None;
+    }
+    // Without one of these nothing is served, so the first difference decides.
+    let needs = [
+        (own.works, its.works, "its disk has hung, or has no room to catch up"),
+        (own.has_votes, its.has_votes, "too few acceptors take its writes"),
+        (own.takes_reads, its.takes_reads, "it has much to fetch"),
+    ];
+    for (own, theirs, lack) in needs {
+        match own.cmp(&theirs) {
+            Ordering::Less => return Some(Lack::Ability(lack)),
+            Ordering::Equal if its.works => {}
+            Ordering::Equal | Ordering::Greater => return None,
+        }
+    }
+    let counts = leader.missing_values.zip(rival.missing_values);
+    let lacks_more = counts.is_some_and(|(own, its)| its < own / MISSING_RATIO);
+    if !own.takes_reads {
+        return lacks_more.then_some(Lack::Ability("it has much to fetch"));
+    }
+    // In the rest, the rival must be no worse in any way, and better in one.
+    let is_worse = own.is_current && !its.is_current
+        || own.is_whole && !its.is_whole
+        || own.takes_puts && !its.takes_puts
+        || Resource::BOTH.iter().any(|&it| is_far_slower(it, rival, leader, limits));
+    let slowness = |it: Resource| {
+        (it.of(rival).passes_trial && is_far_slower(it, leader, rival, limits), Lack::Speed(it))
+    };
+    let lacks = [
+        slowness(Resource::Disk),
+        slowness(Resource::Link),
+        (!own.is_current && its.is_current, Lack::Ability("it has much to recover")),
+        (!own.is_whole && its.is_whole || lacks_more, Lack::Ability("it has much to fetch")),
+        // Equal disks fill moments apart, so the rival needs a margin.
+        (!own.takes_puts && its.takes_puts && rival.has_room, Lack::Ability("low on space")),
+    ];
+    lacks.into_iter().find(|&(is_so, _)| is_so && !is_worse).map(|(_, lack)| lack)
+}
+
+pub(crate) fn is_far_slower(
+    resource: Resource,
+    one: &Score,
+    other: &Score,
+    limits: &Limits,
+) -> bool {
+    // An acceptor that is far from everyone must not make two liars enough.
+    let is_its_own =
+        resource == Resource::Disk || limits.spoil_quorum(one.late.without(other.distant).len());
+    resource.is_slow(one, limits)
+        && resource.of(other).time < resource.of(one).time / SLOWER_RATIO
+        && is_its_own
+}
+
+impl Resource {
+    pub const BOTH: [Self; 2] = [Self::Disk, Self::Link];
+
+    pub fn of(self, score: &Score) -> Reading {
+        match self {
+            Self::Disk => score.disk,
+            Self::Link => score.link,
+        }
+    }
+
+    pub fn is_slow(self, score: &Score, limits: &Limits) -> bool {
+        match self {
+            Self::Disk => score.disk.time > limits.slow_disk,
+            Self::Link => score.link.time > limits.slow_link,
+        }
+    }
+
+    /// So slow that it costs the keeper its [`Ability`].
+    pub fn is_blocked(self, score: &Score, limits: &Limits) -> bool {
+        match self {
+            Self::Disk => score.disk.time > limits.hung,
+            Self::Link => !score.ability.has_votes && score.link.time > limits.wait,
+        }
+    }
+
+    pub fn trouble(self) -> Trouble {
+        match self {
+            Self::Disk => Trouble::SlowDisk,
+            Self::Link => Trouble::SlowLink,
+        }
+    }
+}
+
+impl fmt::Display for Lack {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Ability(lack) => f.write_str(lack),
+            Self::Speed(resource) => resource.trouble().fmt(f),
+        }
+    }
+}

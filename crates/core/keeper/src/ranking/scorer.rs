@@ -1,0 +1,167 @@
+//! The [`Scorer`] turns the probe's times into this keeper's readings, and runs its trials.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use paxos::Score;
+
+use super::limits::Limits;
+use super::order::{Resource, is_far_slower};
+use super::probe::Probe;
+use super::trial::Trial;
+use crate::log::Log;
+use crate::status::Trouble;
+
+/// A leader that commits this much has a machine that works, and a trial would cost too much.
+const BUSY_BYTES_PER_SECOND: f64 = (32 << 20) as f64;
+/// A trial's padding, as a multiple of all that the leader sends. In `ssms` it sends 3.7 times its log,
+/// so a disk is tried with over four times the log.
+const DISK_FACTOR: f64 = 1.25;
+const LINK_FACTOR: f64 = 2.5;
+/// An overloaded link that drops packets may get through only an eighth of what it could carry.
+const LOSSY_LINK_FACTOR: f64 = 12.0;
+/// The leader's disk also reads and cleans, which its log does not show. Any sound disk takes this.
+const DISK_BYTES_PER_SECOND_MIN: f64 = BUSY_BYTES_PER_SECOND;
+const BYTES_PER_SECOND_MAX: f64 = 6.0 * BUSY_BYTES_PER_SECOND;
+
+#[derive(Default)]
+pub(crate) struct Scorer {
+    /// By [`Resource`].
+    trials: [Trial; 2],
+    sent: Load,
+    committed: Load,
+    committed_bytes: u64,
+    short_of_credit_for: Duration,
+    worse_for: Duration,
+    /// What was last found plainly worse here than at another keeper, and when.
+    impairment: Option<(Trouble, Duration)>,
+}
+
+/// What the scorer looks at, once a tick.
+#[derive(Clone, Copy)]
+pub(crate) struct Scene<'a> {
+    pub limits: &'a Limits,
+    pub probe: &'a Probe,
+    pub log: &'a Log,
+    pub others: &'a [Score],
+    /// Another keeper's, if it leads or campaigns.
+    pub leader: Option<Score>,
+    /// This keeper serves, and fetches no values. Until then its load is what it receives.
+    pub is_settled_leader: bool,
+    pub is_short_of_credit: bool,
+    pub elapsed: Duration,
+}
+
+/// Bytes, by the tick in which they were counted.
+#[derive(Default)]
+struct Load {
+    ticks: VecDeque<(Duration, u64)>,
+    present: u64,
+}
+
+impl Scorer {
+    /// A leader has sent a message with so much bulk.
+    pub fn count_sent(&mut self, bytes: u64) {
+        self.sent.present += bytes;
+    }
+
+    pub fn impairment(&self) -> Option<Trouble> {
+        let owed = Resource::BOTH.into_iter().find(|&it| self.trials[it as usize].is_owed());
+        self.impairment.map(|(trouble, _)| trouble).or(owed.map(Resource::trouble))
+    }
+
+    pub fn begin_term(&mut self, clock: Duration) {
+        self.trials.iter_mut().for_each(|trial| trial.begin_term(clock));
+        self.impairment = None;
+    }
+
+    /// The term with the score `own` has lost to a quicker keeper.
+    pub fn lose_term(&mut self, slow: Resource, own: &Score, limits: &Limits, clock: Duration) {
+        self.trials[slow as usize].owe(slow.of(own).trial_bytes_per_second, limits, clock);
+    }
+
+    /// Fills in what the probe shows. Returns the rates at which to pad it, by [`Resource`].
+    pub fn complete(&mut self, own: &mut Score, scene: &Scene) -> [u32; 2] {
+        let Scene { limits, probe, log, .. } = *scene;
+        (own.disk.time, own.link.time) = (probe.disk_time(), probe.link_time());
+        (own.late, own.distant) = (probe.late(), probe.distant());
+        self.committed.present = log.committed_bytes() - self.committed_bytes;
+        self.committed_bytes = log.committed_bytes();
+        self.short_of_credit_for += scene.elapsed;
+        self.short_of_credit_for *= scene.is_short_of_credit.into();
+
+        let (lags, now) = (probe.lags(), probe.clock());
+        let is_busy =
+            self.committed.per_second(limits.wait..limits.wait, now) > BUSY_BYTES_PER_SECOND;
+        // All that was sent since the link last had no queue counts, so this is never less than it carries.
+        let longest = if probe.link_is_congested() { limits.long } else { limits.silence };
+        let sent = self.sent.per_second(limits.silence..longest, now);
+        let link_factor = if probe.loses_packets() { LOSSY_LINK_FACTOR } else { LINK_FACTOR };
+        let rates = [DISK_BYTES_PER_SECOND_MIN.max(sent * DISK_FACTOR), sent * link_factor];
+
+        let [(disk, disk_padding), (link, link_padding)] = Resource::BOTH.map(|resource| {
+            let (trial, lag) = (&mut self.trials[resource as usize], lags[resource as usize]);
+            let mut reading = resource.of(own);
+            if own.ballot.is_none() {
+                // A keeper that could not take over has nothing to show.
+                let leader =
+                    scene.leader.filter(|it| it.ability <= own.ability).unwrap_or_default();
+                let asked = (resource.of(&leader), resource.is_slow(&leader, limits));
+                let padding = trial.take(asked, lag, limits, now);
+                reading.passes_trial = trial.is_passing(lag, limits, now) && asked.0.asks_for_trial;
+                return (reading, padding);
+            }
+            let is_slow = resource.is_slow(own, limits);
+            reading.trial_bytes_per_second =
+                rates[resource as usize].min(BYTES_PER_SECOND_MAX) as u32;
+            reading.asks_for_trial = trial.may_ask(is_slow, limits, now)
+                && (is_slow || self.short_of_credit_for > limits.wait / 2)
+                && scene.is_settled_leader
+                && !is_busy
+                || resource.is_blocked(own, limits);
+            // Flow control keeps queues short, so a leader at its limit may seem quick. Once a rival
+            // passes, the leader pads too, but by so little that the rival still carries more in all.
+            let has_rival = scene.others.iter().any(|it| resource.of(it).passes_trial);
+            (reading, reading.trial_bytes_per_second / 3 * u32::from(has_rival))
+        });
+        (own.disk, own.link) = (disk, link);
+        self.diagnose(own, scene);
+        own.is_impaired = self.impairment().is_some();
+        [disk_padding, link_padding]
+    }
+
+    fn diagnose(&mut self, own: &Score, scene: &Scene) {
+        let (Scene { limits, others, .. }, now) = (*scene, scene.probe.clock());
+        // A load, or padding, makes any machine slower than an idle one.
+        let is_slower = |&resource: &Resource| {
+            own.ballot.is_none()
+                && !self.trials[resource as usize].is_running()
+                && others.iter().any(|other| is_far_slower(resource, own, other, limits))
+        };
+        let has_less_space =
+            scene.log.reader().usage().low_on_space && others.iter().any(|it| it.has_room);
+        let trouble = (own.disk.time > limits.grace)
+            .then_some(Trouble::SlowDisk)
+            .or(has_less_space.then_some(Trouble::LowOnSpace))
+            .or(Resource::BOTH.into_iter().find(is_slower).map(Resource::trouble));
+        self.worse_for = (self.worse_for + scene.elapsed) * trouble.is_some().into();
+        self.impairment.take_if(|(_, at)| now - *at > limits.memory);
+        if self.worse_for > limits.silence {
+            self.impairment = trouble.zip(Some(now));
+        }
+    }
+}
+
+impl Load {
+    /// Ends the present tick. Returns the highest mean over any of the `windows` that end now.
+    fn per_second(&mut self, windows: Range<Duration>, now: Duration) -> f64 {
+        self.ticks.push_back((now, std::mem::take(&mut self.present)));
+        while self.ticks.pop_front_if(|(at, _)| now - *at > windows.end).is_some() {}
+        let means = self.ticks.iter().rev().scan(0, |sum, &(at, bytes)| {
+            *sum += bytes;
+            Some(*sum as f64 / (now - at).max(windows.start).as_secs_f64())
+        });
+        means.fold(0.0, f64::max)
+    }
+}

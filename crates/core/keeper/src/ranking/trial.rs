@@ -1,0 +1,107 @@
+//! A [`Trial`] decides when the probes of one resource, the disk or the link, are padded.
+//!
+//! An idle machine looks fast, and a busy one slow. So a standby's time counts against the leader
+//! only while the standby carries more padding than the leader has load. If the load is what slows
+//! the leader, an equal machine fails.
+
+use std::time::Duration;
+
+use paxos::Reading;
+
+use super::limits::Limits;
+
+// In ticks.
+/// The padding and TCP's window take this long to grow.
+const WARM_UP: u32 = 5;
+/// A trial is being passed while its lag is under the first, and is given up at the second.
+const PASSING_LAG: u32 = 4;
+const FAILING_LAG: u32 = 6;
+
+#[derive(Default)]
+pub(super) struct Trial {
+    begun_at: Option<Duration>,
+    /// Of the present trial, or else the last: its rate, and whether the leader was slow meanwhile.
+    bytes_per_second: u32,
+    was_leader_slow: bool,
+    ended_at: Duration,
+    pause: Duration,
+    wanted_at: Duration,
+    /// This keeper lost the lead for being slow, and has yet to pass a trial at this rate.
+    owed_bytes_per_second: Option<u32>,
+    /// This keeper took over from a slow leader: when, and when it was last as slow itself.
+    inherited: Option<(Duration, Duration)>,
+}
+
+impl Trial {
+    /// A standby's side. Returns the rate to pad at.
+    pub fn take(
+        &mut self,
+        (leader, is_leader_slow): (Reading, bool),
+        lag: Duration,
+        limits: &Limits,
+        now: Duration,
+    ) -> u32 {
+        // Its rate as a leader may have been only one shard's part of the machine's.
+        let retest = self.owed_bytes_per_second.map(|it| it.max(leader.trial_bytes_per_second / 2));
+        let wanted = leader.asks_for_trial.then_some(leader.trial_bytes_per_second).max(retest);
+        if let Some(rate) = wanted {
+            self.wanted_at = now;
+            let is_news =
+                rate < self.bytes_per_second / 2 || is_leader_slow && !self.was_leader_slow;
+            let pause = if is_news { self.pause.min(limits.tick * WARM_UP) } else { self.pause };
+            if self.begun_at.is_none() && now - self.ended_at >= pause {
+                (self.begun_at, self.was_leader_slow) = (Some(now), false);
+            }
+        } else if now - self.wanted_at > limits.memory {
+            *self = Self::default();
+        }
+        let Some(begun_at) = self.begun_at else { return 0 };
+        self.bytes_per_second = wanted.unwrap_or(self.bytes_per_second);
+        self.was_leader_slow |= is_leader_slow;
+        let has_failed = lag > limits.tick * FAILING_LAG;
+        if !has_failed && now - begun_at < if is_leader_slow { limits.hung } else { limits.grace } {
+            return self.bytes_per_second;
+        }
+        tracing::debug!(has_failed, self.bytes_per_second, ?lag, "ended a trial");
+        // The debt fades, or a keeper with a smaller machine would never be done with trials.
+        let owed = self.owed_bytes_per_second.filter(|_| has_failed).map(|it| it - it / 16);
+        let pause_max = if owed.is_some() { limits.long / 4 } else { limits.long };
+        self.pause = (self.pause * 4).clamp(limits.wait, pause_max);
+        (self.begun_at, self.ended_at, self.owed_bytes_per_second) = (None, now, owed);
+        0
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.begun_at.is_some()
+    }
+
+    pub fn is_passing(&self, lag: Duration, limits: &Limits, now: Duration) -> bool {
+        self.begun_at.is_some_and(|at| now - at >= limits.tick * WARM_UP)
+            && lag < limits.tick * PASSING_LAG
+    }
+
+    pub fn is_owed(&self) -> bool {
+        self.owed_bytes_per_second.is_some()
+    }
+
+    pub fn owe(&mut self, bytes_per_second: u32, limits: &Limits, now: Duration) {
+        let owed_bytes_per_second = Some(bytes_per_second);
+        *self =
+            Self { owed_bytes_per_second, ended_at: now, pause: limits.grace, ..Self::default() };
+    }
+
+    pub fn begin_term(&mut self, now: Duration) {
+        let inherited = (self.is_running() && self.was_leader_slow).then_some((now, now));
+        *self = Self { inherited, ..Self::default() };
+    }
+
+    /// A leader's side. If it is as slow as the one that it replaced, the takeover did not help, and
+    /// the next would not either. It then asks for no trial until the slowness has paused, or for long.
+    pub fn may_ask(&mut self, is_slow: bool, limits: &Limits, now: Duration) -> bool {
+        self.inherited.take_if(|(since, slow_at)| {
+            *slow_at = if is_slow { now } else { *slow_at };
+            now - *slow_at > limits.grace || now - *since > limits.long
+        });
+        self.inherited.is_none()
+    }
+}

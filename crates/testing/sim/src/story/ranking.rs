@@ -1,0 +1,128 @@
+//! Scores across a cut, quick failovers, and equal machines in any weather. See `docs/leadership.md`.
+
+use std::time::Duration;
+
+use config::Tuning;
+use liar::{Lie, Loot, Plot};
+use paxos::KeeperId;
+use rand::RngExt;
+
+use super::scripts::{MS, calm};
+use super::slow_machines::Fault::*;
+use super::slow_machines::{acceptors, busy};
+use crate::context::{Dice, Node};
+use crate::hosts::SlowDisk;
+
+const SECOND: Duration = Duration::from_secs(1);
+const NEVER: Duration = Duration::from_hours(1);
+
+#[test]
+fn equal_machines_keep_their_leader_however_noisy_and_overloaded() {
+    (0..12).for_each(overload_equal_machines);
+}
+
+#[test]
+#[ignore = "takes ten minutes; run it after a change to keeper/ranking"]
+fn equal_machines_keep_their_leader_in_a_thousand_seeds() {
+    std::thread::scope(|scope| {
+        for first in 0..4 {
+            scope.spawn(move || (first..1000).step_by(4).for_each(overload_equal_machines));
+        }
+    });
+}
+
+#[test]
+fn a_worse_leader_is_replaced_across_a_cut() {
+    for fault in [Sync(400 * MS), CappedDisk, Free { mib: 1000 }, Delay(200 * MS)] {
+        let mut story = busy();
+        let [leader, standbys @ ..] = story.keepers();
+        story.part_until(Node::Keeper(leader), &story.keepers_but(leader), NEVER);
+        story.require_no_election(5 * SECOND, Cured);
+        story.afflict([Node::Keeper(leader)], fault);
+        story.require_heir(&standbys, fault);
+        story.require_no_election(10 * SECOND, fault);
+    }
+}
+
+#[test]
+fn nobody_waits_for_a_timeout_once_the_leader_has_hung_up() {
+    for phase in (0..50).step_by(10) {
+        let mut story = busy();
+        story.wait(phase * MS);
+        let ([leader, first, _], ballot) = (story.keepers(), story.highest_ballot());
+        story.world.hang_up(leader);
+        story.crash_for_good(&[Node::Keeper(leader)]);
+        story.wait(120 * MS);
+        assert_eq!(story.world.leader(), Some(first));
+        story.require_service("the leader hung up");
+        assert_eq!((story.leader(), story.highest_ballot()), (first, ballot + 1));
+    }
+}
+
+/// It reaches no acceptor until it has dialled again, but the standbys still hear it.
+#[test]
+fn a_leader_whose_connections_were_only_reset_keeps_the_lead() {
+    let mut story = busy();
+    let leader = story.leader();
+    let ballot = story.world.keepers[usize::from(leader.0)].ballot().unwrap();
+    let redialled_at = story.world.cx.now + 300 * MS;
+    story.part_until(Node::Keeper(leader), &Vec::from_iter(acceptors(1..=7)), redialled_at);
+    story.world.acceptors.iter_mut().for_each(|host| host.hang_up(ballot));
+    story.require_no_election(3 * SECOND, Cured);
+}
+
+#[test]
+fn two_liars_at_a_cut_neither_unseat_a_leader_nor_keep_a_dead_one() {
+    for lie in [Lie::Vacant, Lie::Occupied] {
+        let mut story = busy();
+        let [leader, standbys @ ..] = story.keepers();
+        for host in &mut story.world.acceptors[2..4] {
+            host.corrupt(&Loot::default(), &mut story.world.cx);
+            host.follow(Plot::always(&[lie]));
+        }
+        story.part_until(Node::Keeper(leader), &story.keepers_but(leader), NEVER);
+        story.require_no_election(5 * SECOND, Cured);
+        story.crash_for_good(&[Node::Keeper(leader)]);
+        story.require_heir(&standbys, Cured);
+    }
+}
+
+/// Every keeper's disk and link carry from a quarter of the load to far more. Twice a second each
+/// speed is drawn anew, within a fifth of that, and at times a disk stands still for up to 400 ms.
+fn overload_equal_machines(seed: u64) {
+    let mut dice = Dice::new(seed);
+    let mut story = calm(Tuning::default(), |scenario| {
+        scenario.is_only_shard = true;
+        scenario.latency = dice.pick(&[1, 5, 10]) * MS;
+        scenario.workload.burst_max = dice.pick(&[1, 1, 8]);
+        scenario.workload.pause_max = 20 * MS * (1 + scenario.workload.burst_max as u32);
+        scenario.workload.value_bytes_max = 3000;
+    });
+    story.world.cx.dice = Dice::new(!seed);
+    for node in story.world.nodes() {
+        story.world.machine(node).0.clock.rate = 1000;
+    }
+    story.require_service("the first start");
+    story.wait(2 * SECOND);
+    let per_sync = dice.pick(&[0, 0, 20, 150, 300, 1000]) * MS;
+    let disk_per_byte = Duration::from_micros(dice.pick(&[0, 5, 15, 25, 50, 80]));
+    let link_per_byte = Duration::from_micros(dice.pick(&[0, 0, 2, 4, 6, 10, 20]));
+    let delay = dice.pick(&[0, 0, 30, 120]) * MS;
+    let ballot = story.highest_ballot();
+    for _ in 0..40 {
+        for node in [0, 1, 2].map(|id| Node::Keeper(KeeperId(id))) {
+            let (machine, cx) = story.world.machine(node);
+            if dice.random_bool(0.1) {
+                machine.disk_stalled_until = cx.now + dice.up_to(400 * MS);
+            }
+            let mut vary = |time: Duration| time.mul_f64(dice.random_range(0.8..1.2));
+            let (per_sync, per_byte) = (vary(per_sync), vary(disk_per_byte));
+            machine.slow_disk = SlowDisk { per_sync, per_byte, ..SlowDisk::default() };
+            let uplink = cx.network.uplinks.entry(node).or_default();
+            (uplink.per_byte, uplink.delay) = (vary(link_per_byte), vary(delay));
+        }
+        story.wait(500 * MS);
+        let weather = (per_sync, disk_per_byte, link_per_byte, delay);
+        assert_eq!(story.highest_ballot(), ballot, "seed {seed}: {weather:?}");
+    }
+}

@@ -1,8 +1,8 @@
-//! Generates the messages and gRPC stubs from `proto/etcd.proto`, without needing `protoc`.
+//! Generates the messages and gRPC stubs from `proto/`, without needing `protoc`.
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");
-    let descriptors = protox::compile(["etcd.proto"], ["proto"])?;
+    let descriptors = protox::compile(["etcd.proto", "load.proto"], ["proto"])?;
     tonic_prost_build::configure()
         .bytes(".")
         .skip_debug(["."])

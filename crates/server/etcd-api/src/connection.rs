@@ -83,6 +83,7 @@ enum Question {
     MemberList,
     Alarm,
     Status,
+    Load,
 }
 
 pub async fn serve(
@@ -399,6 +400,7 @@ impl Connection {
                 let alarms = api.alarm(decode(message)?, quota).await;
                 api.gate.check_again(caller, Need::Admission).and(alarms)
             }
+            Question::Load => api.load(decode(message)?, caller, quota).await,
             Question::Status => {
                 api.gate.check(caller, Need::Administration).await?;
                 let status = api.status(quota).await;
@@ -440,6 +442,7 @@ impl Method {
             "Cluster/MemberList" => Self::Cluster(Question::MemberList),
             "Maintenance/Alarm" => Self::Cluster(Question::Alarm),
             "Maintenance/Status" => Self::Cluster(Question::Status),
+            "Loader/Load" => Self::Cluster(Question::Load),
             _ => return Err(errors::unsupported(path)),
         })
     }

@@ -58,7 +58,8 @@ pub fn rejected(rejection: Rejection) -> Status {
             Code::ResourceExhausted
         }
         AnswerGone { .. } => Code::AlreadyExists,
-        IdTooOld => Code::FailedPrecondition,
+        Loading => Code::Unavailable,
+        IdTooOld | NotEmpty | LoadTakenOver | LoadOutOfOrder => Code::FailedPrecondition,
         LeaseNotFound => Code::NotFound,
         Malformed => Code::Internal,
     };

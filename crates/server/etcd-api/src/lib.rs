@@ -20,6 +20,7 @@ mod inflow;
 mod keepalive;
 mod key_life;
 mod kv;
+mod load;
 mod metadata;
 mod metering;
 mod not_grpc;

@@ -1,7 +1,7 @@
 //! A [`Chunk`] is the next few megabytes of a range that is streamed: etcd's RangeStream.
 
 use bytes::{Buf, BufMut, Bytes};
-use etcd_proto::{KeyValue, RangeResponse};
+use etcd_proto::{KeyValue, RangeRequest, RangeResponse};
 use prost::Message;
 use store::{Meter, Metered, Progress, View};
 
@@ -31,13 +31,32 @@ pub struct Chunk {
 pub fn read_chunk(
     view: &impl View,
     request: &Request,
-    mut budget: Budget,
+    budget: Budget,
     progress: Option<Progress>,
 ) -> Result<Bytes, Failure> {
     let Request::Range(range) = request else { return Err(Rejection::Malformed.into()) };
     let view = &Metered { view, meter: &Meter::new(budget.keys, progress) };
     request.check_branches(view)?;
-    let (counters, bytes_max) = (Counters::load(view)?, budget.response_bytes);
+    encode_chunk(view, Counters::for_client(view)?, range, budget)
+}
+
+/// Like [`read_chunk`], of a store that is being loaded, and of no other.
+pub fn read_loaded(
+    view: &impl View,
+    range: &RangeRequest,
+    budget: Budget,
+) -> Result<Bytes, Failure> {
+    let counters = Some(Counters::load(view)?).filter(|it| it.is_loading);
+    encode_chunk(view, counters.ok_or(Rejection::LoadTakenOver)?, range, budget)
+}
+
+fn encode_chunk(
+    view: &impl View,
+    counters: Counters,
+    range: &RangeRequest,
+    mut budget: Budget,
+) -> Result<Bytes, Failure> {
+    let bytes_max = budget.response_bytes;
     let reading = Reading { view, counters, budget: &mut budget, sort_bytes: 0 };
     let revision = reading.revision_of(range)?;
     let counter = Counter::new(view, &counters, revision);

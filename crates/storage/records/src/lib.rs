@@ -14,6 +14,7 @@ mod clock;
 mod counts;
 mod history;
 mod ids;
+mod load;
 mod lost;
 mod merge;
 mod range;
@@ -42,10 +43,11 @@ pub use branch::{
     SEPARATORS_MAX, check_range, find_below, guard, is_found_below, is_marked, keys_with_history,
     mark_branch, puts_to_mark,
 };
-pub use chunk::{Chunk, last_chunk, read_chunk};
+pub use chunk::{Chunk, last_chunk, read_chunk, read_loaded};
 pub use counts::derive;
 pub use history::History;
 pub use ids::{ID_BYTES_MAX, IdLimits, RequestId};
+pub use load::{LOAD_ROWS_MAX, load_command};
 pub use lost::{LostVersion, lost_versions};
 pub use merge::Merge;
 pub use range::{Budget, is_filtered, is_in_order, names_a_revision};
@@ -55,6 +57,7 @@ pub use rows::KEY_BYTES_MAX;
 pub use sealing::Sealing;
 pub use shard_key::shard_key;
 pub use sweep::Retention;
+pub use validate::WRITE_BYTES_MAX;
 
 use ids::Ids;
 use range::Reading;
@@ -120,6 +123,20 @@ impl Records {
         rejection::into_reply(self.try_execute(command, tx).inspect_err(|_| tx.discard()))
     }
 
+    fn load(&self, command: Bytes, tx: &mut Transaction) -> Result<Bytes, Failure> {
+        if tx.is_held() {
+            return Err(store::Error::Refused(Lack::Cleaning).into());
+        }
+        let was_loading = Counters::load(tx)?.is_loading;
+        let history_age = *self.history_age.lock();
+        let reply = load::execute(command, tx, history_age)?;
+        let has_begun = !was_loading && Counters::load(tx)?.is_loading;
+        if let Some(key) = self.shard_key.as_ref().filter(|_| has_begun) {
+            shard_key::save(key, tx);
+        }
+        Ok(reply)
+    }
+
     fn try_execute(&self, mut command: Bytes, tx: &mut Transaction) -> Result<Bytes, Failure> {
         // These two are only ever sent for a put.
         if tx.is_held() && matches!(command.first(), Some(&(branch::BRANCH | branch::FIND_BELOW))) {
@@ -131,6 +148,9 @@ impl Records {
         }
         if command.first() == Some(&branch::FIND_BELOW) {
             return Ok(branch::find(command.slice(1..), tx)?);
+        }
+        if command.first() == Some(&load::LOAD) {
+            return self.load(command, tx);
         }
         let is_unmarked = branch::take_guard(&mut command)?;
         let response_bytes = ResponseLimit::of(&command)?.bytes();
@@ -247,7 +267,7 @@ pub fn read_until_cancelled(
     meter.charge(request.operations() as u64 * KEY_WORK)?;
     let view = &Metered { view, meter };
     request.check_branches(view)?;
-    let (counters, sort_bytes) = (Counters::load(view)?, budget.response_bytes);
+    let (counters, sort_bytes) = (Counters::for_client(view)?, budget.response_bytes);
     let mut reading = Reading { view, counters, budget: &mut budget, sort_bytes };
     match request {
         Request::Range(range) => reading.range(range),
@@ -267,7 +287,7 @@ pub fn read_part(
     let Request::Range(range) = request else { return Err(Rejection::Malformed.into()) };
     let view = &Metered { view, meter: &Meter::new(budget.keys, progress) };
     request.check_branches(view)?;
-    Reading { view, counters: Counters::load(view)?, budget: &mut budget, sort_bytes: 0 }
+    Reading { view, counters: Counters::for_client(view)?, budget: &mut budget, sort_bytes: 0 }
         .part(range)
 }
 

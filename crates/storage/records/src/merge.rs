@@ -29,7 +29,7 @@ impl Merge {
     pub fn add(&mut self, response: Bytes) -> Result<(), Rejection> {
         let (mut records, mut last_key) = (0, Bytes::new());
         let (more, count) = response::visit_range(response, |it| {
-            let KeyValue { key, create_revision, mod_revision, version, value } = it;
+            let KeyValue { key, create_revision, mod_revision, version, value, .. } = it;
             let facts = Facts { create_revision, version, value_bytes: value.len() as u32 };
             let stamp = Stamp { revision: mod_revision, change: 0 };
             (records, last_key) = (records + 1, key);

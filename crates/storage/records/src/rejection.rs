@@ -74,13 +74,21 @@ pub enum Rejection {
     IdTooOld,
     #[error("blindlog: too many request ids are being remembered; try again later")]
     TooManyIds,
+    #[error("blindlog: the cluster is being filled by an import or a restore, and is not open yet")]
+    Loading,
+    #[error("blindlog: the cluster is not empty")]
+    NotEmpty,
+    #[error("blindlog: another run has taken over the filling of this cluster")]
+    LoadTakenOver,
+    #[error("blindlog: a row or a step does not follow from those that were loaded before it")]
+    LoadOutOfOrder,
 }
 
 impl Rejection {
     /// Whether the same request may get on in another try. Such an answer is not remembered.
     pub fn is_lack(self) -> bool {
         use Rejection::*;
-        matches!(self, NoSpace | ResponseTooLarge | TooManyKeys | Unfinished | TooManyIds)
+        matches!(self, NoSpace | ResponseTooLarge | TooManyKeys | Unfinished | TooManyIds | Loading)
     }
 }
 

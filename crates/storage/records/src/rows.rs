@@ -6,6 +6,7 @@
 //! | `c`         | [`Counters`] |           |
 //! | `i`, and more | [request ids](crate::ids) | |
 //! | `k` + key   | [`Latest`]   |           |
+//! | `l`         | the state of [a load](crate::load) | |
 //! | `s`         | the shard key |          |
 //! | `t`         | [`Clock`](crate::clock::Clock) | |
 //! | `v` + stamp | [`Version`]  | the value |
@@ -19,6 +20,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use store::{Error, Footprint, Head, Payload, Row, Transaction, View};
+
+use crate::{Failure, Rejection};
 
 /// Keys live in the index, which cannot hold long ones.
 pub const KEY_BYTES_MAX: usize = 32 << 10;
@@ -47,6 +50,9 @@ pub struct Counters {
     pub swept: Stamp,
     /// What sweeping to the end would free.
     pub history_bytes: u64,
+    /// Whether [a load](crate::load) keeps clients out. If so, the row has one more byte.
+    #[serde(skip)]
+    pub is_loading: bool,
 }
 
 /// Names a version: its revision, and its place among that revision's changes.
@@ -109,6 +115,8 @@ pub struct Record {
 pub enum Write<'a> {
     /// The revision after the batch.
     Revision(i64),
+    /// In its place, if a load is under way after the batch. Its versions come in any order.
+    Loading,
     /// It may be an old one, which cleaning has moved.
     Version { stamp: Stamp, key: &'a [u8], effect: Effect },
     /// The last trace of a deleted key is gone.
@@ -142,7 +150,8 @@ impl<'a> Write<'a> {
                 Some(Self::Version { stamp: Stamp::from_row_key(row_key)?, key, effect })
             }
             (_, Some(head)) if row_key == COUNTERS => {
-                postcard::from_bytes(head).ok().map(Self::Revision)
+                let Counters { revision, is_loading, .. } = Counters::from_head(head).ok()?;
+                Some(if is_loading { Self::Loading } else { Self::Revision(revision) })
             }
             _ => None,
         }
@@ -161,6 +170,20 @@ impl Effect {
 }
 
 impl Counters {
+    pub const FIRST: Self = Self {
+        revision: 1,
+        compacted: -1,
+        swept: Stamp { revision: 0, change: 0 },
+        history_bytes: 0,
+        is_loading: false,
+    };
+
+    /// Every answer to a client begins with this.
+    pub fn for_client(view: &impl View) -> Result<Self, Failure> {
+        let counters = Self::load(view)?;
+        if counters.is_loading { Err(Rejection::Loading.into()) } else { Ok(counters) }
+    }
+
     pub fn load(view: &impl View) -> Result<Self, Error> {
         Self::decode(view.get(COUNTERS)?)
     }
@@ -170,12 +193,20 @@ impl Counters {
     }
 
     pub fn save(&self, tx: &mut Transaction) {
-        tx.put(COUNTERS, &encode(self), Bytes::new());
+        let mut head = encode(self);
+        if self.is_loading {
+            head.push(1);
+        }
+        tx.put(COUNTERS, &head, Bytes::new());
+    }
+
+    pub fn from_head(head: &[u8]) -> Result<Self, Error> {
+        let (counters, rest) = postcard::take_from_bytes(head).map_err(|_| inconsistent())?;
+        Ok(Self { is_loading: !rest.is_empty(), ..counters })
     }
 
     fn decode(row: Option<Row>) -> Result<Self, Error> {
-        let first = Self { revision: 1, compacted: -1, swept: Stamp::default(), history_bytes: 0 };
-        row.map_or(Ok(first), |row| decode(&row))
+        row.map_or(Ok(Self::FIRST), |row| Self::from_head(row.head()))
     }
 }
 
@@ -267,8 +298,22 @@ impl Latest {
         Ok(first)
     }
 
-    pub fn save(&self, tx: &mut Transaction, key: &[u8]) {
-        tx.replace(&latest_key(key), self.loaded, &encode(self), Bytes::new());
+    /// Writes the key's next version. Returns what that adds to [`Counters::history_bytes`].
+    pub fn append(
+        mut self,
+        tx: &mut Transaction,
+        key: Bytes,
+        stamp: Stamp,
+        facts: Option<Facts>,
+        value: Payload,
+        written_at_seconds: u64,
+    ) -> u64 {
+        let replaced = self.facts.map_or(Footprint::default(), |_| self.newest);
+        let earlier = self.advance(stamp, facts);
+        let version = Version { key, facts, earlier, replaced, written_at_seconds };
+        self.newest = version.save(tx, stamp, value);
+        tx.replace(&latest_key(&version.key), self.loaded, &encode(&self), Bytes::new());
+        version.obsoleted_bytes()
     }
 
     pub fn delete(&self, tx: &mut Transaction, key: &[u8]) {
@@ -449,7 +494,13 @@ mod tests {
         let stamp = Stamp { revision: 1, change: 2 };
         let facts = Some(Facts { create_revision: 3, version: 4, value_bytes: 5 });
         let trail = Trail([stamp].into_iter().collect());
-        let counters = Counters { revision: 6, compacted: 7, swept: stamp, history_bytes: 8 };
+        let counters = Counters {
+            revision: 6,
+            compacted: 7,
+            swept: stamp,
+            history_bytes: 8,
+            is_loading: false,
+        };
         let latest = Latest { facts, writes: 9, trail: trail.clone(), ..Latest::default() };
         let (key, replaced) = (Bytes::from("a"), Footprint::default());
         let version = Version { key, facts, earlier: trail, replaced, written_at_seconds: 10 };

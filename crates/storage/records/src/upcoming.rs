@@ -58,6 +58,10 @@ impl Upcoming {
         };
         drop(passed);
         let Some(from) = from else { return Ok(()) };
+        // A load may yet put versions between these, or clear them.
+        if Counters::load(committed)?.is_loading {
+            return Ok(());
+        }
         let (mut stretch, mut key_bytes) = (Vec::new(), 0);
         for found in Version::scan(committed, from).take(STRETCH_VERSIONS) {
             if key_bytes > STRETCH_KEY_BYTES_MAX || matches!(found, Err(Error::WouldBlock)) {

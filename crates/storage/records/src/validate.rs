@@ -10,7 +10,7 @@ use prost::Message;
 
 use crate::{Rejection, Request};
 
-pub(crate) const WRITE_BYTES_MAX: usize = 1536 << 10;
+pub const WRITE_BYTES_MAX: usize = 1536 << 10;
 const OPERATIONS_MAX: usize = 128;
 
 impl Request {

@@ -6,12 +6,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use etcd_proto::{CompactionRequest, CompactionResponse, DeleteRangeRequest, DeleteRangeResponse};
 use etcd_proto::{PutRequest, PutResponse, RangeRequest, TxnRequest};
-use store::{Footprint, KEY_WORK, Payload, Transaction};
+use store::{KEY_WORK, Payload, Transaction};
 
 use crate::clock::Clock;
 use crate::range::{Budget, Reading};
 use crate::response::{Response, TxnResponse, header};
-use crate::rows::{Counters, Facts, KEY_BYTES_MAX, Latest, Stamp, VERSION_BYTES, Version};
+use crate::rows::{Counters, Facts, KEY_BYTES_MAX, Latest, Stamp, VERSION_BYTES};
 use crate::sealing::SealedFrom;
 use crate::txn::Action;
 use crate::{Failure, Rejection};
@@ -45,7 +45,7 @@ impl<'a> Writing<'a> {
         response_bytes: usize,
         history_age: Duration,
     ) -> Result<Self, Failure> {
-        let counters = Counters::load(tx)?;
+        let counters = Counters::for_client(tx)?;
         let stamp = Stamp { revision: counters.revision + 1, change: 0 };
         let budget = Budget { keys: usize::MAX, response_bytes };
         Ok(Self {
@@ -189,22 +189,18 @@ impl<'a> Writing<'a> {
     fn add_version(
         &mut self,
         key: Bytes,
-        mut latest: Latest,
+        latest: Latest,
         facts: Option<Facts>,
         value: Payload,
     ) -> Result<(), Failure> {
         self.tx.meter().charge(2 * (KEY_WORK + key.len() as u64))?;
-        let replaced = latest.facts.map_or(Footprint::default(), |_| latest.newest);
-        let earlier = latest.advance(self.stamp, facts);
         let written_at_seconds = match self.date_seconds {
             Some(date) => date,
             None => *self.date_seconds.insert(Clock::date_for_writing(self.tx, self.history_age)?),
         };
-        let version = Version { key, facts, earlier, replaced, written_at_seconds };
-        latest.newest = version.save(self.tx, self.stamp, value);
-        latest.save(self.tx, &version.key);
         self.counters.revision = self.stamp.revision;
-        self.counters.history_bytes += version.obsoleted_bytes();
+        self.counters.history_bytes +=
+            latest.append(self.tx, key, self.stamp, facts, value, written_at_seconds);
         self.stamp = self.stamp.next();
         if self.tx.written_bytes() > WRITTEN_BYTES_MAX {
             return Err(Rejection::TooManyKeys.into());

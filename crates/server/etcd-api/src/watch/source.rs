@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use paxos::ShardId;
 use prost::Message;
 use records::watch::EncodedPage;
-use records::{Budget, Failure, Rejection};
+use records::{Budget, Rejection};
 use serde::{Deserialize, Serialize};
 use store::{ClientId, Meter, Metered};
 use tokio::time::{sleep, timeout};
@@ -327,10 +327,9 @@ impl Local<'_> {
         let reader = self.keeper.read().await.map_err(errors::refused)?.into_reader();
         let read = self.read(&self.api.quota.short_threads, move || {
             let snapshot = reader.snapshot();
-            records::revision(&snapshot).map(|revision| (snapshot, revision))
+            records::watch::revision(&snapshot).map(|revision| (snapshot, revision))
         });
-        let (snapshot, revision) =
-            read.await.map_err(|fault| errors::failed(Failure::Fault(fault)))?;
+        let (snapshot, revision) = read.await.map_err(errors::failed)?;
         let mut tail = self.place().lock();
         tail.take_if(|tail| tail.has_ended());
         let start = || Tail::start(self.keeper.clone(), store, snapshot.clone(), revision);

@@ -12,6 +12,7 @@ use etcd_proto::WatchCreateRequest;
 use keeper::Refusal;
 use keeper_server::Handle;
 use parking_lot::Mutex;
+use records::Failure;
 use records::watch::{Recent, Run};
 use serde::{Deserialize, Serialize};
 use store::Snapshot;
@@ -142,7 +143,7 @@ impl Tail {
     }
 
     /// Takes in all that was applied since `seen`, which keeps those entries from being trimmed.
-    fn advance(&self, seen: &Snapshot, mut revision: i64) -> store::Result<(Snapshot, i64)> {
+    fn advance(&self, seen: &Snapshot, mut revision: i64) -> Result<(Snapshot, i64), Failure> {
         let (now, mut slot) = (seen.renewed(), seen.applied());
         while slot < now.applied() {
             let entries = seen.entries(slot, READ_BYTES)?;

@@ -49,6 +49,8 @@ struct State {
     recounting: Option<Recounting>,
     /// The next bucket to forget what has been compacted.
     forget_from: Bytes,
+    /// Whether the maintainer last found a load under way. Nothing is counted until that ends.
+    awaits_load: bool,
 }
 
 struct Recounting {
@@ -68,6 +70,7 @@ pub fn derive(options: &Options, saved: &[u8]) -> Arc<dyn Derived> {
         unchecked_from: revision.map(|_| Bytes::new()),
         recounting: None,
         forget_from: Bytes::new(),
+        awaits_load: false,
     };
     let turn_work = BUCKETS_PER_TURN * KEY_WORK * options.counted_rows_max as u64;
     Arc::new(Counts { state: Mutex::new(state), turn_work })
@@ -114,7 +117,14 @@ impl Counts {
             Some(Recounting { from: from.clone(), to: to.clone(), changes: Vec::new() });
         drop(state);
 
-        let counted = recount(&store.followed_snapshot(), &from, to.as_deref(), rows_max)?;
+        let snapshot = store.followed_snapshot();
+        let is_loading = Counters::load(&snapshot)?.is_loading;
+        self.state.lock().awaits_load = is_loading;
+        if is_loading {
+            self.state.lock().recounting = None;
+            return Ok(None);
+        }
+        let counted = recount(&snapshot, &from, to.as_deref(), rows_max)?;
         let work = counted.work;
         self.state.lock().finish_recount(counted);
         Ok(Some(work))
@@ -128,6 +138,7 @@ impl Derived for Counts {
         for (number, write) in writes.filter_map(Write::of).enumerate() {
             match write {
                 Write::Revision(after) => revision = Some(after),
+                Write::Loading => return state.forget_all(),
                 Write::Forgotten(key) => state.change(key, Change::RowGone),
                 Write::Version { stamp, key, effect } => state.note_version(stamp, key, effect),
             }
@@ -155,7 +166,7 @@ impl Derived for Counts {
 
     fn has_work(&self) -> bool {
         let state = self.state.lock();
-        state.buckets.has_work() || state.unchecked_from.is_some()
+        !state.awaits_load && (state.buckets.has_work() || state.unchecked_from.is_some())
     }
 
     fn work(&self, store: &Reader) -> Result<(), Error> {
@@ -177,6 +188,12 @@ impl Derived for Counts {
 }
 
 impl State {
+    /// A load begins in a store that never had a key, so there is only one bucket.
+    fn forget_all(&mut self) {
+        self.buckets.replace(Bytes::new(), None, Default::default(), 0);
+        (self.revision, self.recounting) = (None, None);
+    }
+
     fn note_version(&mut self, stamp: Stamp, key: &[u8], effect: Effect) {
         // Cleaning has moved an old row.
         if Some(stamp.revision) <= self.revision {
@@ -202,7 +219,8 @@ impl State {
     }
 
     fn finish_recount(&mut self, Recount { mut bucket, cut, revision, .. }: Recount) {
-        let Recounting { from, to, changes } = self.recounting.take().expect("it was begun");
+        // A load may have begun meanwhile.
+        let Some(Recounting { from, to, changes }) = self.recounting.take() else { return };
         let mut is_cut_gone = false;
         for (key, change) in changes {
             match change {
@@ -246,6 +264,7 @@ mod tests {
             unchecked_from: None,
             recounting: Some(Recounting { from: Bytes::new(), to: None, changes: Vec::new() }),
             forget_from: Bytes::new(),
+            awaits_load: false,
         };
         for (revision, key) in [(6, b"a"), (7, b"b"), (8, b"x")] {
             state.note_version(Stamp { revision, change: 0 }, key, Effect::Insert);

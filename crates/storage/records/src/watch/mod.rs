@@ -129,10 +129,15 @@ fn is_in_range(key: &[u8], watch: &WatchCreateRequest) -> bool {
     }
 }
 
+/// The revision after which [`Recent`] can follow the log from `view` on.
+pub fn revision(view: &impl View) -> Result<i64, Failure> {
+    Ok(Counters::for_client(view)?.revision)
+}
+
 /// The revision of `view` in a header, or a cancellation if `watch` starts before its history.
 pub fn begin(view: &impl View, watch: &WatchCreateRequest) -> Result<WatchResponse, Failure> {
     check_range(view, &watch.key, &watch.range_end)?;
-    let counters = Counters::load(view)?;
+    let counters = Counters::for_client(view)?;
     let first = if watch.start_revision == 0 { 0 } else { first_revision(view, &counters, watch)? };
     Ok(if watch.start_revision < first {
         compacted(&counters, first)
@@ -175,7 +180,7 @@ fn visit_page(
     visit: &mut dyn FnMut(Event) -> Result<(), Rejection>,
 ) -> Result<WatchResponse, Failure> {
     check_range(view, &watch.key, &watch.range_end)?;
-    let counters = Counters::load(view)?;
+    let counters = Counters::for_client(view)?;
     let page = Page { view, watch, compacted: counters.compacted, page_bytes, visit };
     if let Some(recent) = recent {
         return page.fill(recent.changes(watch.start_revision).map(Ok), recent.revision());

@@ -11,7 +11,8 @@ use etcd_proto::WatchCreateRequest;
 use store::Error;
 
 use super::{Change, PAGE_CHANGES};
-use crate::rows::{Stamp, Version, inconsistent};
+use crate::rows::{COUNTERS, Counters, Stamp, Version, inconsistent};
+use crate::{Failure, Rejection};
 
 /// Values are slices of their batches, which the store keeps in memory for longer anyway.
 const BYTES_MAX: usize = 64 << 20;
@@ -32,10 +33,16 @@ pub struct Run {
 }
 
 impl Run {
-    /// `revision` is the last one before `entry`. Gives `None` if the entry adds none.
-    pub fn read(entry: &Entry, revision: i64) -> Result<Option<Self>, Error> {
+    /// `revision` is the last one before `entry`. Gives `None` if the entry adds none. It fails
+    /// at the start of a load, whose versions come in any order.
+    pub fn read(entry: &Entry, revision: i64) -> Result<Option<Self>, Failure> {
         let mut run = Self { changes: Vec::new(), last: revision, bytes: entry.weight() };
         for (row_key, row) in store::writes(entry)? {
+            if let (COUNTERS, Some((head, _))) = (row_key, &row)
+                && Counters::from_head(head)?.is_loading
+            {
+                return Err(Rejection::Loading.into());
+            }
             // An older version is only being moved or swept.
             let stamp = Stamp::from_row_key(row_key).filter(|stamp| stamp.revision > revision);
             let Some(stamp) = stamp else { continue };

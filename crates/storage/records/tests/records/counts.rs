@@ -16,7 +16,7 @@ use crate::rig::*;
 
 const KEYS: u32 = 700;
 
-fn options(counted_rows_max: usize) -> Options {
+pub fn options(counted_rows_max: usize) -> Options {
     let tuning = Tuning {
         segment_bytes: 64 << 10,
         log_bytes_floor: 1,
@@ -32,7 +32,7 @@ fn options(counted_rows_max: usize) -> Options {
     }
 }
 
-fn open(options: Options) -> Rig {
+pub fn open(options: Options) -> Rig {
     Rig::in_folder(TempDir::new().unwrap(), FOREVER, options)
 }
 

@@ -6,6 +6,7 @@ mod counts;
 mod history;
 mod ids;
 mod limits;
+mod load;
 mod model;
 mod rig;
 mod sealing;

@@ -89,8 +89,10 @@ impl Model {
         let (create_revision, version) =
             prev_kv.as_ref().map_or((mod_revision, 1), |kv| (kv.create_revision, kv.version + 1));
         let (key, value) = (put.key.clone(), put.value.clone());
-        self.map
-            .insert(key.clone(), KeyValue { key, create_revision, mod_revision, version, value });
+        self.map.insert(
+            key.clone(),
+            KeyValue { key, create_revision, mod_revision, version, value, lease: 0 },
+        );
         self.is_changed = true;
         PutResponse { header: self.header(), prev_kv }
     }

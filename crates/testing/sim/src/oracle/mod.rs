@@ -9,6 +9,7 @@ mod accusations;
 mod dealings;
 mod disks;
 mod history;
+mod load;
 mod look_alikes;
 mod memberships;
 mod model;
@@ -28,6 +29,8 @@ pub use accusations::accused;
 use dealings::Dealings;
 use history::History;
 pub use history::{Call, Try};
+#[cfg(test)]
+pub use load::LoadStep;
 use memberships::Memberships;
 pub use model::{Operation, shows_a_record};
 pub use site_keys::Keyring;

@@ -12,9 +12,10 @@ use etcd_proto::{TxnRequest, TxnResponse, request_op, response_op};
 use prost::Message;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use records::{Budget, Failure, Request, ResponseLimit, Sealing};
+use records::{Budget, Failure, Rejection, Request, ResponseLimit, Sealing};
 use store::{Pass, Snapshot};
 
+use super::load::LoadStep;
 use super::look_alikes::look_alike;
 
 /// Every key and value begins with this. It is too long to turn up in ciphertext by chance.
@@ -26,12 +27,27 @@ pub const REDEAL: &[u8] = b"\xffredeal";
 
 #[derive(Clone, Debug)]
 pub enum Operation {
-    Put { key: u8, bytes: usize },
-    Swap { key: u8, bytes: usize, if_revision: i64 },
-    Delete { keys: Range<u8> },
-    Compact { revision: i64 },
-    Configure { version: usize },
+    Put {
+        key: u8,
+        bytes: usize,
+    },
+    Swap {
+        key: u8,
+        bytes: usize,
+        if_revision: i64,
+    },
+    Delete {
+        keys: Range<u8>,
+    },
+    Compact {
+        revision: i64,
+    },
+    Configure {
+        version: usize,
+    },
     Redeal(Pass),
+    #[cfg_attr(not(test), allow(dead_code))]
+    Load(LoadStep),
 }
 
 #[derive(Clone)]
@@ -39,6 +55,8 @@ pub struct Model {
     revision: i64,
     /// Shared, since the history keeps the model as it was after every write.
     records: BTreeMap<u8, Arc<Record>>,
+    /// Each takes effect the first time that it is committed.
+    load_steps: Vec<LoadStep>,
 }
 
 #[derive(Clone, Copy)]
@@ -70,6 +88,7 @@ impl Operation {
             Self::Redeal(pass) => {
                 return [REDEAL, &[u8::from(pass == Pass::Values)]].concat().into();
             }
+            Self::Load(step) => return step.command(),
             Self::Put { key, bytes } => Request::Put(put(key, bytes)),
             Self::Swap { key, bytes, if_revision } => Request::Txn(TxnRequest {
                 compare: vec![Compare {
@@ -106,7 +125,7 @@ impl Operation {
 
 impl Model {
     pub fn new() -> Self {
-        Self { revision: 1, records: BTreeMap::new() }
+        Self { revision: 1, records: BTreeMap::new(), load_steps: Vec::new() }
     }
 
     pub fn revision(&self) -> i64 {
@@ -117,11 +136,40 @@ impl Model {
         self.records.get(&key).map_or(0, |record| record.modified)
     }
 
+    pub fn has_taken(&self, step: &LoadStep) -> bool {
+        self.load_steps.contains(step)
+    }
+
+    fn is_loading(&self) -> bool {
+        self.load_steps.last().is_some_and(|&last| last != LoadStep::Finish)
+    }
+
+    fn take(&mut self, step: LoadStep) {
+        self.load_steps.push(step);
+        match step {
+            LoadStep::Row { key, numbers: [.., 0], .. } => _ = self.records.remove(&key),
+            LoadStep::Row { key, bytes, numbers: [created, modified, version] } => {
+                let value = (modified as usize, bytes);
+                self.records.insert(key, Arc::new(Record { created, modified, version, value }));
+            }
+            LoadStep::Advance(revision) => self.revision = revision,
+            LoadStep::Begin | LoadStep::Finish => {}
+        }
+    }
+
     /// Applies `operation`, to which the real store answered `reply`.
     pub fn check_reply(&mut self, operation: &Operation, number: usize, reply: Bytes) {
-        let reply = records::decode_reply(reply).and_then(Result::ok).unwrap_or_default();
+        let outcome = records::decode_reply(reply);
+        let reply = outcome.clone().and_then(Result::ok).unwrap_or_default();
         let is_at = |header: Option<ResponseHeader>, at| header.is_some_and(|it| it.revision == at);
         let is_right = match *operation {
+            Operation::Load(step) if self.has_taken(&step) => true,
+            Operation::Load(step) => {
+                self.take(step);
+                matches!(outcome, Some(Ok(_)))
+            }
+            Operation::Configure { .. } | Operation::Redeal(_) => true,
+            _ if self.is_loading() => outcome == Some(Err(Rejection::Loading)),
             Operation::Put { key, bytes } => {
                 self.put(key, (number, bytes));
                 PutResponse::decode(reply).is_ok_and(|it| is_at(it.header, self.revision))
@@ -152,7 +200,6 @@ impl Model {
             }
             // Whether it is rejected depends on the leader's clock. It changes no present record.
             Operation::Compact { .. } => true,
-            Operation::Configure { .. } | Operation::Redeal(_) => true,
         };
         assert!(is_right, "P4: write {number} got a wrong answer");
     }
@@ -169,6 +216,8 @@ impl Model {
             read => read,
         };
         let response = match read {
+            Err(Failure::Rejected(Rejection::Loading)) if self.is_loading() => return Ok(()),
+            Ok(_) if self.is_loading() => panic!("P4: a half-filled store answered a read"),
             Ok(response) => RangeResponse::decode(response).expect("a response decodes"),
             Err(Failure::Fault(fault)) => return Err(fault),
             Err(Failure::Rejected(rejection)) => panic!("P4: a read was rejected: {rejection}"),
@@ -191,6 +240,7 @@ impl Model {
             mod_revision: record.modified,
             version: record.version,
             value: value_bytes(record.value),
+            lease: 0,
         })
     }
 
@@ -203,11 +253,11 @@ impl Model {
     }
 }
 
-fn key_bytes(key: u8) -> Bytes {
+pub(super) fn key_bytes(key: u8) -> Bytes {
     [SECRET, &[b'a' + key]].concat().into()
 }
 
-fn value_bytes((number, bytes): (usize, usize)) -> Bytes {
+pub(super) fn value_bytes((number, bytes): (usize, usize)) -> Bytes {
     let mut value = [SECRET, &number.to_le_bytes()].concat();
     let end = value.len() + bytes;
     if number.is_multiple_of(4) {

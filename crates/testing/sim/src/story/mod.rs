@@ -16,6 +16,8 @@ mod leader_transfers;
 #[cfg(test)]
 mod liars;
 #[cfg(test)]
+mod loads;
+#[cfg(test)]
 mod moves;
 #[cfg(test)]
 mod neighbours;

@@ -13,7 +13,7 @@ use std::process::ExitCode;
 use clap::Parser;
 
 use crate::commands::{
-    apply, cert, declare_lost, dev, fetch, init, inspect, plan, rebalance, recover, redeal,
+    apply, cert, declare_lost, dev, fetch, import, init, inspect, plan, rebalance, recover, redeal,
     replace, serve, site_key, status,
 };
 use crate::process::logging::Log;
@@ -61,6 +61,8 @@ enum Command {
     DeclareLost(declare_lost::Args),
     /// Salvage a lost cluster's records into a new one, from three or more acceptors' folders
     Recover(recover::Args),
+    /// Fill an empty cluster from a running etcd or an earlier blindlog, with its revisions
+    Import(import::Args),
     /// Show all that an acceptor's disk reveals, byte for byte
     Inspect(inspect::Args),
     /// Offer load to a cluster, or to etcd, check every answer, and report latency
@@ -91,6 +93,7 @@ fn main() -> ExitCode {
         Command::Bench(args) => run_on(1, bench::run(*args)),
         Command::DeclareLost(args) => run_on(1, declare_lost::run(args)),
         Command::Recover(args) => recover::run(args),
+        Command::Import(args) => run_on(4, import::run(args)),
         Command::Apply(args) => run_on(1, apply::run(args)),
         Command::Fetch(args) => run_on(1, fetch::run(args)),
         Command::Rebalance(args) => run_on(1, rebalance::run(args)),

@@ -5,6 +5,7 @@ pub mod cert;
 pub mod declare_lost;
 pub mod dev;
 pub mod fetch;
+pub mod import;
 pub mod init;
 pub mod inspect;
 pub mod plan;

@@ -1,0 +1,127 @@
+//! `blindlog import`: fills an empty cluster from a running etcd or blindlog, with its revisions.
+//!
+//! The cluster holds all that is needed to resume, and stays closed to clients until the switch-over.
+//! The source is only ever read.
+
+mod copy;
+mod one_log;
+mod progress;
+mod shards;
+mod switch_over;
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use config::Cluster;
+use transfer::{KeyValue, Source, Target, Tls};
+
+use crate::output::say;
+use switch_over::SwitchOver;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The new cluster's cluster.toml, with the administrator's pki/ beside it
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The source's client addresses, separated by commas
+    #[arg(long, value_name = "LIST", value_delimiter = ',', required_unless_present = "abandon")]
+    endpoints: Vec<String>,
+    /// The authority of the source's certificates. Without it, the source is read without TLS
+    #[arg(long, value_name = "FILE")]
+    cacert: Option<PathBuf>,
+    /// A certificate that may read every key of the source
+    #[arg(long, value_name = "FILE", requires_all = ["key", "cacert"])]
+    cert: Option<PathBuf>,
+    /// That certificate's key
+    #[arg(long, value_name = "FILE", requires = "cert")]
+    key: Option<PathBuf>,
+    /// Copy keys that have a lease as ordinary keys, which never expire after the switch-over
+    #[arg(long)]
+    drop_leases: bool,
+    /// Do not ask: switch over as soon as the source has had no write for three seconds
+    #[arg(long, short)]
+    yes: bool,
+    /// Wait to be told to switch over, even with no terminal and a source that is not changing
+    #[arg(long, conflicts_with = "yes")]
+    follow: bool,
+    /// Remove what an unfinished import or restore has loaded, and open the cluster, empty
+    #[arg(long, conflicts_with = "follow")]
+    abandon: bool,
+}
+
+struct Import {
+    source: Source,
+    target: Target,
+    /// Names the source in the target's state.
+    origin: String,
+    drops_leases: bool,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let cluster = Cluster::load(&args.config)?;
+    let target = Target::connect(&cluster)?;
+    target.states().await.context("cannot use the new cluster")?;
+    if args.abandon {
+        say(match target.abandon().await? {
+            true => "The cluster is empty again, and open to clients.",
+            false => "No import or restore is under way, so nothing was changed.",
+        });
+        return Ok(());
+    }
+    let tls = args.cacert.map(|authority| Tls { authority, identity: args.cert.zip(args.key) });
+    let source = Source::connect(&args.endpoints, tls.as_ref())?;
+    let at_first = source.shard_revisions().await.context("cannot read the source")?;
+    let id = *at_first.keys().next().expect("a source has a shard");
+    ensure!(
+        id != cluster.id.0,
+        "--endpoints must name the source, and these are the new cluster's"
+    );
+    let origin = format!("import from cluster {id:016x}");
+    let import = Import { source, target, origin, drops_leases: args.drop_leases };
+
+    if !import.target.finish_opening(&import.origin).await? {
+        let has_shards = at_first.len() > 1;
+        let switch_over = SwitchOver::new(args.yes, args.follow, at_first);
+        let filled = match has_shards {
+            true => import.of_shards(switch_over).await,
+            false => import.of_one_log(switch_over).await,
+        };
+        let (load, copied) = filled?;
+        load.finish().await?;
+        // An operator may well stop the source at once.
+        if let Ok(Ok(now)) =
+            tokio::time::timeout(switch_over::QUIET, import.source.shard_revisions()).await
+        {
+            ensure!(
+                now == copied,
+                "the new cluster is open, but the source took a write just as it opened, which it \
+                 lacks. It has the revisions up to {:?}",
+                Vec::from_iter(copied.values())
+            );
+        }
+    }
+    let states = import.target.states().await?;
+    say(format!(
+        "Imported {} records, at revision {}. The new cluster is open: point the clients at it.",
+        states.iter().map(|it| it.records).sum::<i64>(),
+        states[0].revision
+    ));
+    Ok(())
+}
+
+impl Import {
+    /// A lock or a registration would otherwise outlive its holder without anybody knowing.
+    fn without_leases(&self, mut rows: Vec<KeyValue>) -> Result<Vec<KeyValue>> {
+        for row in rows.iter_mut().filter(|row| row.lease != 0) {
+            ensure!(
+                self.drops_leases,
+                "a key that was put at revision {} has a lease, and blindlog has none. Add \
+                 --drop-leases to copy such keys as ordinary ones, which never expire after the \
+                 switch-over, or give up with --abandon",
+                row.mod_revision
+            );
+            row.lease = 0;
+        }
+        Ok(rows)
+    }
+}

@@ -1,0 +1,148 @@
+//! Imports etcd, or a blindlog with one shard: the records of its oldest revision, and then every change.
+
+use std::convert::Infallible;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures_util::TryStreamExt;
+use tokio::sync::watch;
+use transfer::{Load, Phase, is_compacted};
+
+use super::Import;
+use super::progress::Progress;
+use super::switch_over::{Revisions, SwitchOver};
+use crate::output::say;
+
+/// Each attempt leaves out so many sixteenths of the source's history, if its compaction overtook
+/// the attempt before. That gives the copy more time.
+const SIXTEENTHS_LEFT_OUT: [i64; 8] = [0, 0, 1, 4, 8, 16, 16, 16];
+/// If an earlier run checked all records, so many show whether this is still the same source.
+const RECORDS_CHECKED_AGAIN: usize = 1000;
+
+impl Import {
+    /// Returns once the target has all that the source has, and may open.
+    pub(super) async fn of_one_log(
+        &self,
+        mut switch_over: SwitchOver,
+    ) -> Result<(Load, Revisions)> {
+        for sixteenths in SIXTEENTHS_LEFT_OUT {
+            match self.attempt(sixteenths, &mut switch_over).await {
+                Err(error) if is_compacted(&error) => {
+                    say("The source has compacted revisions that were still to be copied.")
+                }
+                outcome => return outcome,
+            }
+        }
+        anyhow::bail!(
+            "the source compacts its history faster than it can be copied. Have it keep more, or \
+             stop its writers, and run this again"
+        )
+    }
+
+    async fn attempt(
+        &self,
+        sixteenths: i64,
+        switch_over: &mut SwitchOver,
+    ) -> Result<(Load, Revisions)> {
+        let (load, revision) = self.prepare(sixteenths).await?;
+        let reached = watch::Sender::new(revision);
+        let until_reached =
+            async |revision| reached.subscribe().wait_for(|&it| it >= revision).await.map(drop);
+        let conclude = async {
+            until_reached(self.source.revision().await?).await?;
+            self.check(&load, &reached).await?;
+            loop {
+                let still = switch_over.until_due(&self.source).await?;
+                let last = *still.values().next().expect("a source has a shard");
+                until_reached(last).await?;
+                let ours = self.target.states().await?.iter().map(|it| it.records).sum::<i64>();
+                let theirs = self.source.count(last).await?;
+                if self.source.revision().await? == last {
+                    ensure!(
+                        ours == theirs,
+                        "the source has {theirs} records, and the new cluster {ours}"
+                    );
+                    return Ok(still);
+                }
+            }
+        };
+        let copied = tokio::select! {
+            Err(error) = self.follow(&load, &reached) => return Err(error),
+            copied = conclude => copied?,
+        };
+        Ok((load, copied))
+    }
+
+    /// Gives the target the records of one revision, unless it has those of one that can be followed.
+    async fn prepare(&self, sixteenths: i64) -> Result<(Load, i64)> {
+        let mut load = self.target.begin(&self.origin).await?;
+        let states = self.target.states().await?;
+        let mut newest = states.iter().map(|it| it.newest.max(it.revision)).fold(1, i64::max);
+        ensure!(
+            newest <= self.source.revision().await?,
+            "the source has gone back behind revision {newest}, which was copied from it. Empty the \
+             new cluster with --abandon, and import again"
+        );
+        if states.iter().any(|it| it.phase() != Phase::Records) {
+            let whole_at = states.iter().map(|it| it.revision).filter(|&it| it > 0).min();
+            if let Some(revision) = whole_at
+                && states.iter().all(|it| it.phase() != Phase::Clearing)
+                && revision >= self.source.oldest_revision().await?
+            {
+                say(format!("Resuming at revision {revision}."));
+                load.advance_all(revision).await?;
+                return Ok((load, revision));
+            }
+            say("What was copied is too old to be brought up to date. Removing it.");
+            load.clear().await?;
+            (load, newest) = (self.target.begin(&self.origin).await?, 1);
+        }
+        let oldest = self.source.oldest_revision().await?;
+        let base = newest.max(oldest + (self.source.revision().await? - oldest) * sixteenths / 16);
+        say(format!("Copying the records of revision {base}, where the history will begin."));
+        self.copy_records(&load, base).await?;
+        load.advance_all(base).await?;
+        Ok((load, base))
+    }
+
+    async fn follow(&self, load: &Load, reached: &watch::Sender<i64>) -> Result<Infallible> {
+        let (first, goal) = (*reached.borrow(), self.source.revision().await?);
+        say(format!("Following the source's changes. It is at revision {goal}."));
+        let (mut changes, mut progress) =
+            (self.source.changes(first), Progress::new("changes copied"));
+        loop {
+            let changes = changes.try_next().await?.context("the source's changes ended")?;
+            let revision = changes[changes.len() - 1].mod_revision;
+            progress.count(&changes);
+            load.add_changes(self.without_leases(changes)?).await?;
+            load.advance_all(revision).await?;
+            let remark = || format!("; at revision {revision}");
+            if (reached.send_replace(revision) + 1..=revision).contains(&goal) {
+                progress.report(&remark());
+            }
+            progress.report_if_due(remark);
+        }
+    }
+
+    /// It runs beside [`Self::follow`], and moves on to a later revision if either side compacts.
+    async fn check(&self, load: &Load, reached: &watch::Sender<i64>) -> Result<()> {
+        let is_checked = self.target.states().await?.iter().all(|it| it.is_checked);
+        let (records_max, which) = match is_checked {
+            true => (
+                RECORDS_CHECKED_AGAIN,
+                "An earlier run checked every record. Checking the first ones",
+            ),
+            false => (usize::MAX, "Checking every record"),
+        };
+        say(format!("{which} against the source."));
+        let (mut from, mut reached) = (Bytes::new(), reached.subscribe());
+        loop {
+            let revision = *reached.borrow_and_update();
+            match self.check_records(load, revision, &mut from, records_max).await {
+                Err(error) if is_compacted(&error) => reached.changed().await?,
+                Err(error) => return Err(error),
+                Ok(()) => return load.note_checked().await,
+            }
+        }
+    }
+}

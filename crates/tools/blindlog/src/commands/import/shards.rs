@@ -1,0 +1,41 @@
+//! Imports a blindlog with several shards: its present records, with their revisions and versions.
+//!
+//! Such a source shows history only one partition at a time, and cannot list the partitions whose
+//! keys were all deleted. A history that lacked those would give wrong answers, so none is kept. Every
+//! shard of the target goes on from the highest revision of any, so no client sees one go back.
+
+use anyhow::Result;
+use bytes::Bytes;
+use transfer::{Load, Phase};
+
+use super::Import;
+use super::switch_over::{Revisions, SwitchOver};
+use crate::output::say;
+
+impl Import {
+    /// Returns once the target has all that the source has, and may open.
+    pub(super) async fn of_shards(&self, mut switch_over: SwitchOver) -> Result<(Load, Revisions)> {
+        let load = self.target.begin(&self.origin).await?;
+        if self.target.states().await?.iter().any(|it| it.phase() != Phase::Records) {
+            say("What was copied can no longer be brought up to date. Removing it.");
+            load.clear().await?;
+        }
+        say(
+            "The source has several shards. Copying its records with their revisions, and no history.",
+        );
+        self.copy_records(&self.target.begin(&self.origin).await?, 0).await?;
+        loop {
+            let still = switch_over.until_due(&self.source).await?;
+            say("Copying what has changed, and checking every record against the source.");
+            let load = self.target.begin(&self.origin).await?;
+            self.copy_records(&load, 0).await?;
+            let checked = self.check_records(&load, 0, &mut Bytes::new(), usize::MAX).await;
+            if self.source.shard_revisions().await? == still {
+                checked?;
+                load.advance_all(still.values().copied().fold(1, i64::max)).await?;
+                return Ok((load, still));
+            }
+            say("The source was written to meanwhile, so the new cluster stays closed.");
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! Follows a source's changes through its Watch, and proves that none is missing.
+//!
+//! For a watch that is behind, etcd reads all later history every 100 ms, and then sends only 1,000
+//! revisions. But one such pass serves all the watches that are behind. So history is read in waves
+//! of watches that start 1,000 revisions apart.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use etcd_proto::watch_client::WatchClient;
+use etcd_proto::watch_request::RequestUnion;
+use etcd_proto::{WatchCreateRequest, WatchRequest, WatchResponse};
+use futures_util::future::{ready, try_join_all};
+use futures_util::{StreamExt, stream};
+use records::Rejection;
+use tokio::time::timeout;
+use tonic::{Status, Streaming};
+
+use crate::rows::read_ahead;
+use crate::source::ZERO;
+use crate::{KeyValue, Rows, Source, bytes_of};
+
+const SPAN_REVISIONS: i64 = 1000;
+const SPAN_BYTES_MAX: usize = 32 << 20;
+const WAVE_SPANS_MAX: usize = 64;
+const WAVE_BYTES: usize = 512 << 20;
+const READ_AHEAD_BYTES: usize = 256 << 20;
+/// A watch that has been silent for so long is made again, in case its member has stalled.
+const SILENCE_MAX: Duration = Duration::from_secs(60);
+
+struct Watch<'a> {
+    source: &'a Source,
+    /// All changes up to this revision have been returned.
+    reached: i64,
+    responses: Option<Streaming<WatchResponse>>,
+    /// Whether its first events come from the source's history.
+    began_behind: bool,
+}
+
+impl Source {
+    /// All changes after `revision`, in whole revisions and in order. It ends only by failing.
+    pub fn changes(&self, mut revision: i64) -> Rows {
+        let source = self.clone();
+        let batches = async_stream::try_stream! {
+            let mut spans_max = 1;
+            while let behind @ SPAN_REVISIONS.. = source.revision().await? - revision {
+                let starts = (revision..=revision + behind - SPAN_REVISIONS).step_by(SPAN_REVISIONS as usize);
+                let wave = try_join_all(starts.take(spans_max).map(|it| source.span_after(it))).await?;
+                let span_bytes = wave.iter().map(bytes_of).max().unwrap_or(1);
+                spans_max = match span_bytes {
+                    SPAN_BYTES_MAX.. => 1,
+                    _ => WAVE_SPANS_MAX.min(WAVE_BYTES / span_bytes),
+                };
+                for span in wave {
+                    // The one before it was cut short.
+                    if span[0].mod_revision != revision + 1 {
+                        break;
+                    }
+                    revision = span[span.len() - 1].mod_revision;
+                    yield span;
+                }
+            }
+            let mut watch = Watch::after(&source, revision);
+            loop {
+                yield watch.next().await?;
+            }
+        };
+        read_ahead(Box::pin(batches), READ_AHEAD_BYTES)
+    }
+
+    /// At least one revision, and no more than [`SPAN_REVISIONS`].
+    async fn span_after(&self, revision: i64) -> Result<Vec<KeyValue>> {
+        let (mut watch, last) = (Watch::after(self, revision), revision + SPAN_REVISIONS);
+        let (mut span, mut bytes) = (Vec::new(), 0);
+        while watch.reached < last && bytes < SPAN_BYTES_MAX {
+            let changes = watch.next().await?;
+            bytes += bytes_of(&changes);
+            span.extend(changes.into_iter().filter(|it| it.mod_revision <= last));
+        }
+        Ok(span)
+    }
+}
+
+impl<'a> Watch<'a> {
+    fn after(source: &'a Source, reached: i64) -> Self {
+        Self { source, reached, responses: None, began_behind: false }
+    }
+
+    async fn next(&mut self) -> Result<Vec<KeyValue>> {
+        let events = loop {
+            let Some(responses) = &mut self.responses else {
+                self.open().await?;
+                continue;
+            };
+            match timeout(SILENCE_MAX, receive(responses)).await {
+                Ok(Ok(response)) if response.events.is_empty() => {}
+                Ok(Ok(response)) => break response.events,
+                Ok(Err(status)) if status.code() == tonic::Code::FailedPrecondition => {
+                    anyhow::bail!("{}", status.message())
+                }
+                // If that was for good, opening it again says so.
+                Ok(Err(_)) | Err(_) => self.responses = None,
+            }
+        };
+        // etcd lets a watch start at the compacted revision, and leaves out its deletes.
+        if std::mem::take(&mut self.began_behind) {
+            self.source.header(ZERO, self.reached).await?;
+        }
+        let changes = Vec::from_iter(events.into_iter().map(|event| event.kv.unwrap_or_default()));
+        for revision in changes.chunk_by(|a, b| a.mod_revision == b.mod_revision) {
+            let (found, due) = (revision[0].mod_revision, self.reached + 1);
+            ensure!(found == due, "the source sent revision {found} where {due} was due");
+            self.reached = due;
+        }
+        Ok(changes)
+    }
+
+    async fn open(&mut self) -> Result<()> {
+        self.source.header(ZERO, self.reached).await?;
+        let start_revision = self.reached + 1;
+        let create =
+            WatchCreateRequest { key: ZERO, range_end: ZERO, start_revision, ..Default::default() };
+        let create = WatchRequest { request_union: Some(RequestUnion::CreateRequest(create)) };
+        let source = self.source;
+        let open = |channel| {
+            let requests = stream::once(ready(create.clone())).chain(stream::pending());
+            let mut client = WatchClient::new(channel).max_decoding_message_size(usize::MAX);
+            async move {
+                let mut responses = client.watch(source.request(requests)).await?.into_inner();
+                Ok((receive(&mut responses).await?, responses))
+            }
+        };
+        let (created, responses) = source.endpoints.call(open).await?;
+        self.began_behind = created.header.is_none_or(|it| it.revision >= start_revision);
+        self.responses = Some(responses);
+        Ok(())
+    }
+}
+
+async fn receive(responses: &mut Streaming<WatchResponse>) -> Result<WatchResponse, Status> {
+    match responses.message().await? {
+        None => Err(Status::unavailable("the watch ended")),
+        Some(it) if it.compact_revision != 0 => {
+            Err(Status::out_of_range(Rejection::Compacted.to_string()))
+        }
+        Some(it) if it.canceled && it.cancel_reason.ends_with("too many requests") => {
+            Err(Status::unavailable(it.cancel_reason))
+        }
+        Some(it) if it.canceled => Err(Status::failed_precondition(format!(
+            "the source cancelled the watch: {}",
+            it.cancel_reason
+        ))),
+        Some(response) => Ok(response),
+    }
+}

@@ -1,0 +1,23 @@
+//! Moves records between clusters with their revisions and versions.
+//!
+//! A [`Source`] reads a snapshot and follows changes through etcd's API, so it may be etcd or any
+//! blindlog. A [`Target`] is an empty blindlog, which a [`Load`] fills. Both are clients: they try
+//! each call again while machines fail, and they see keys and values.
+//!
+//! A row is a [`KeyValue`], in which version 0 stands for a delete.
+
+mod changes;
+mod endpoints;
+mod listing;
+mod load;
+mod rows;
+mod source;
+mod target;
+
+pub use endpoints::Tls;
+pub use etcd_proto::load_state::Phase;
+pub use etcd_proto::{KeyValue, LoadState};
+pub use load::Load;
+pub use rows::{Rows, bytes_of, one_by_one};
+pub use source::{Source, is_compacted};
+pub use target::Target;

@@ -1,0 +1,207 @@
+//! A [`Load`] is one run at filling a [`Target`]. It routes rows to their shards, and sends many
+//! steps at once. `records/load.rs` has the rules.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::hash::{BuildHasher, RandomState};
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use etcd_proto::load_request::Step;
+use etcd_proto::{LoadRow, LoadRows, RangeRequest};
+use futures_util::TryStreamExt;
+use futures_util::future::try_join_all;
+use futures_util::stream::BoxStream;
+use parking_lot::Mutex;
+use paxos::ShardId;
+use records::{LOAD_ROWS_MAX, Rejection, SEPARATORS_MAX, WRITE_BYTES_MAX};
+use tokio::sync::Semaphore;
+
+use crate::rows::read_ahead;
+use crate::source::{ZERO, range};
+use crate::{KeyValue, LoadState, Rows, Target, bytes_of, one_by_one};
+
+const STEP_BYTES: usize = 512 << 10;
+/// 16 MiB, which is 320 MB/s if a commit takes 50 ms.
+const STEPS_AT_ONCE: usize = 32;
+/// Past this, all are forgotten, and marked again as they are needed.
+const KNOWN_BRANCHES_MAX: usize = 1 << 18;
+const READ_AHEAD_BYTES: usize = 8 << 20;
+
+pub struct Load {
+    target: Target,
+    run: u64,
+    steps: Semaphore,
+    marked_branches: Mutex<HashSet<Bytes>>,
+}
+
+type Kind = fn(LoadRows) -> Step;
+
+impl Load {
+    pub(crate) fn new(target: Target, run: u64) -> Self {
+        Self {
+            target,
+            run,
+            steps: Semaphore::new(STEPS_AT_ONCE),
+            marked_branches: Mutex::default(),
+        }
+    }
+
+    /// Sets or removes the records with which history begins. A run must name each key only once,
+    /// since a step may take effect again later.
+    pub async fn set_records(&self, rows: Vec<KeyValue>) -> Result<()> {
+        self.send(rows, Step::Records).await
+    }
+
+    /// Adds whole revisions to the history, in order. Calls for one shard must not overlap.
+    pub async fn add_changes(&self, rows: Vec<KeyValue>) -> Result<()> {
+        self.send(rows, Step::Changes).await
+    }
+
+    /// Says that the shard is whole at `revision`, where a later run can resume. The first call ends
+    /// the setting of records, and history begins there.
+    pub async fn advance(&self, shard: ShardId, revision: i64) -> Result<LoadState> {
+        self.target.take(shard, self.run, Some(Step::Advance(revision))).await
+    }
+
+    pub async fn advance_all(&self, revision: i64) -> Result<Vec<LoadState>> {
+        self.take_in_all(Step::Advance(revision)).await
+    }
+
+    /// Sets [`LoadState::is_checked`].
+    pub async fn note_checked(&self) -> Result<()> {
+        self.take_in_all(Step::Checked(true)).await.map(drop)
+    }
+
+    /// Removes all that was loaded. The cluster stays closed, for the next [`Target::begin`].
+    pub async fn clear(self) -> Result<()> {
+        self.target.clear(&Vec::from_iter(self.target.shards()), self.run).await
+    }
+
+    /// Opens the cluster to clients. If that is interrupted, [`Target::finish_opening`] completes it.
+    pub async fn finish(self) -> Result<()> {
+        self.take_in_all(Step::Finish(true)).await.map(drop)
+    }
+
+    /// What one shard holds from the key `from` on, in order. Revision 0 stands for the last.
+    pub fn read(&self, shard: ShardId, mut from: Bytes, revision: i64, keys_only: bool) -> Rows {
+        let (target, run) = (self.target.clone(), self.run);
+        let chunks = async_stream::try_stream! {
+            loop {
+                let range = RangeRequest { keys_only, ..range(from, ZERO, revision) };
+                let chunk = target.call(shard, run, Some(Step::Read(range))).await?;
+                if !chunk.kvs.is_empty() {
+                    yield chunk.kvs;
+                }
+                if chunk.next.is_empty() {
+                    break;
+                }
+                from = chunk.next;
+            }
+        };
+        read_ahead(Box::pin(chunks), READ_AHEAD_BYTES)
+    }
+
+    /// Like [`Self::read`], of all shards together.
+    pub fn read_all(
+        &self,
+        from: Bytes,
+        revision: i64,
+        keys_only: bool,
+    ) -> BoxStream<'static, Result<KeyValue>> {
+        let read = |shard| one_by_one(self.read(shard, from.clone(), revision, keys_only));
+        let mut unread = Vec::from_iter(self.target.shards().map(read));
+        Box::pin(async_stream::try_stream! {
+            let mut by_next_key = BTreeMap::new();
+            loop {
+                while let Some(mut shard) = unread.pop() {
+                    if let Some(next) = shard.try_next().await? {
+                        by_next_key.insert(next.key.clone(), (next, shard));
+                    }
+                }
+                let Some((_, (record, shard))) = by_next_key.pop_first() else { break };
+                unread.push(shard);
+                yield record;
+            }
+        })
+    }
+
+    /// Rows go in lanes by their keys. Lanes run side by side, and each sends one step at a time.
+    async fn send(&self, rows: Vec<KeyValue>, kind: Kind) -> Result<()> {
+        self.mark_branches(&rows, kind).await?;
+        let steps = (bytes_of(&rows) / STEP_BYTES).max(rows.len() / LOAD_ROWS_MAX);
+        let lanes_per_shard = 1 + (steps.min(STEPS_AT_ONCE) / self.target.shards().count()) as u64;
+        let (mut lanes, mut places) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+        let hasher = RandomState::new();
+        for kv in rows {
+            ensure!(
+                kv.key.len() + kv.value.len() <= WRITE_BYTES_MAX,
+                "a record of revision {} is larger than blindlog's limit of {WRITE_BYTES_MAX} bytes",
+                kv.mod_revision
+            );
+            let shard = self.target.shard_map.shard_of(&kv.key);
+            let place = match places.get(&shard) {
+                Some(&(revision, last)) if revision == kv.mod_revision => last + 1,
+                _ => 0,
+            };
+            places.insert(shard, (kv.mod_revision, place));
+            let lane = hasher.hash_one(&kv.key) % lanes_per_shard;
+            lanes.entry((shard, lane)).or_default().push(LoadRow { kv: Some(kv), place });
+        }
+        let sent = lanes.into_iter().map(|((shard, _), rows)| self.send_lane(shard, rows, kind));
+        try_join_all(sent).await.map(drop)
+    }
+
+    async fn send_lane(&self, shard: ShardId, rows: Vec<LoadRow>, kind: Kind) -> Result<()> {
+        let (mut step, mut bytes) = (LoadRows::default(), 0);
+        for row in rows {
+            let more_bytes = bytes_of(&row.kv);
+            if step.rows.len() == LOAD_ROWS_MAX || bytes > 0 && bytes + more_bytes > STEP_BYTES {
+                self.take(shard, kind(std::mem::take(&mut step))).await?;
+                bytes = 0;
+            }
+            bytes += more_bytes;
+            step.rows.push(row);
+        }
+        self.take(shard, kind(step)).await
+    }
+
+    /// Before the rows, so that a run which finds a row in place can count on its marks.
+    async fn mark_branches(&self, rows: &[KeyValue], kind: Kind) -> Result<()> {
+        let mut unmarked = BTreeSet::new();
+        for row in rows {
+            let above = self.target.partitioning.branches_above(&row.key);
+            ensure!(above.len() <= SEPARATORS_MAX, Rejection::KeyTooDeep);
+            let marked = self.marked_branches.lock();
+            unmarked.extend(above.into_iter().filter(|it| !marked.contains(*it)));
+        }
+        let mut by_shard = BTreeMap::<_, Vec<_>>::new();
+        for branch in unmarked.into_iter().map(Bytes::copy_from_slice) {
+            by_shard.entry(self.target.shard_map.shard_of(&branch)).or_default().push(branch);
+        }
+        let mut steps = Vec::new();
+        for (&shard, branches) in &by_shard {
+            let longest = branches.iter().map(Bytes::len).fold(1, usize::max);
+            for branches in branches.chunks((STEP_BYTES / longest).clamp(1, LOAD_ROWS_MAX)) {
+                let marks = LoadRows { rows: Vec::new(), branches: branches.to_vec() };
+                steps.push(self.take(shard, kind(marks)));
+            }
+        }
+        try_join_all(steps).await?;
+        let mut marked = self.marked_branches.lock();
+        if marked.len() > KNOWN_BRANCHES_MAX {
+            marked.clear();
+        }
+        marked.extend(by_shard.into_values().flatten());
+        Ok(())
+    }
+
+    async fn take(&self, shard: ShardId, step: Step) -> Result<()> {
+        let _turn = self.steps.acquire().await?;
+        self.target.take(shard, self.run, Some(step)).await.map(drop)
+    }
+
+    async fn take_in_all(&self, step: Step) -> Result<Vec<LoadState>> {
+        let take = |shard| self.target.take(shard, self.run, Some(step.clone()));
+        try_join_all(self.target.shards().map(take)).await
+    }
+}

@@ -1,0 +1,177 @@
+//! A [`Source`] is a running etcd or blindlog that is being read.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use config::Cluster;
+use etcd_proto::kv_client::KvClient;
+use etcd_proto::{RangeRequest, RangeResponse, ResponseHeader};
+use futures_util::future::{ready, try_join_all};
+use futures_util::{StreamExt, TryStreamExt};
+use paxos::ShardId;
+use records::Rejection;
+use tonic::Code;
+
+use crate::endpoints::{Endpoints, Failed};
+use crate::listing::successor;
+use crate::rows::read_ahead;
+use crate::{KeyValue, Rows, Tls, bytes_of};
+
+/// The least key, and as the end of a range, no end.
+pub(crate) const ZERO: Bytes = Bytes::from_static(&[0]);
+
+/// A blindlog answers many reads of up to 4 MiB at once, and few that are larger.
+const PAGE_BYTES: usize = 2 << 20;
+/// Sizes are known only from the last page, and the next records may have 1.5 MiB each.
+const PAGE_RECORDS_MAX: usize = 512;
+const PAGES_AT_ONCE: usize = 12;
+/// With so many probes for each shard, one is missed less than once in 10^12 times.
+const PROBES_PER_SHARD: usize = 48;
+
+#[derive(Clone)]
+pub struct Source {
+    pub(crate) endpoints: Arc<Endpoints>,
+    shard: Option<ShardId>,
+}
+
+/// Whether it failed because a revision that it needed has been compacted.
+pub fn is_compacted(error: &anyhow::Error) -> bool {
+    let compacted = Rejection::Compacted.to_string();
+    error.downcast_ref::<Failed>().is_some_and(|it| it.status.message() == compacted)
+}
+
+impl Source {
+    pub fn connect(endpoints: &[String], tls: Option<&Tls>) -> Result<Self> {
+        Ok(Self { endpoints: Arc::new(Endpoints::new(endpoints, tls)?), shard: None })
+    }
+
+    /// As its administrator.
+    pub fn of_cluster(cluster: &Cluster) -> Result<Self> {
+        let addresses = Vec::from_iter(cluster.keepers().filter_map(|it| it.client.clone()));
+        Self::connect(&addresses, Some(&Tls::of(cluster)))
+    }
+
+    /// Sends `blindlog-shard` with every call.
+    pub fn in_shard(&self, shard: ShardId) -> Self {
+        Self { shard: Some(shard), ..self.clone() }
+    }
+
+    /// Of the last change that was acknowledged before the call, or a later one.
+    pub async fn revision(&self) -> Result<i64> {
+        Ok(self.header(ZERO, 0).await?.revision)
+    }
+
+    /// The first that can be read.
+    pub async fn oldest_revision(&self) -> Result<i64> {
+        let (mut gone, mut kept) = (0, self.revision().await?);
+        while gone + 1 < kept {
+            let middle = i64::midpoint(gone, kept);
+            match self.header(ZERO, middle).await {
+                Err(error) if is_compacted(&error) => gone = middle,
+                found => kept = found.map(|_| middle)?,
+            }
+        }
+        Ok(kept)
+    }
+
+    /// The revision of each shard, by its `cluster_id`. Any blindlog shows them this way, and etcd has one.
+    pub async fn shard_revisions(&self) -> Result<BTreeMap<u64, i64>> {
+        let (mut found, mut probed) = (BTreeMap::new(), 0);
+        while probed < PROBES_PER_SHARD * found.len().max(1) {
+            let keys = (probed..).take(PROBES_PER_SHARD).map(|number| format!("{number}/"));
+            let headers = try_join_all(keys.map(|key| self.header(key.into(), 0))).await?;
+            found.extend(headers.iter().map(|it| (it.cluster_id, it.revision)));
+            probed += PROBES_PER_SHARD;
+        }
+        Ok(found)
+    }
+
+    /// Here and below, revision 0 reads each part of the keys as it is at that moment, in every shard.
+    pub async fn count(&self, revision: i64) -> Result<i64> {
+        let all = range(ZERO, ZERO, revision);
+        Ok(self.range(RangeRequest { count_only: true, ..all }).await?.count)
+    }
+
+    /// The records from the key `from` on, in order.
+    pub fn records(&self, from: Bytes, revision: i64) -> Rows {
+        self.fetch(self.keys(from, revision), revision)
+    }
+
+    /// The records from the first key of each batch of `runs` to its last.
+    pub fn fetch(&self, mut runs: Rows, revision: i64) -> Rows {
+        let (source, page_records) = (self.clone(), Arc::new(AtomicUsize::new(8)));
+        let wanted = page_records.clone();
+        let pages: Rows = Box::pin(async_stream::try_stream! {
+            while let Some(run) = runs.try_next().await? {
+                let mut keys = run.into_iter();
+                while keys.len() > 0 {
+                    yield keys.by_ref().take(wanted.load(Relaxed)).collect();
+                }
+            }
+        });
+        let fetch = move |keys: Vec<KeyValue>| {
+            let (source, page_records) = (source.clone(), page_records.clone());
+            async move {
+                let page = source.page(&keys, revision).await?;
+                let fitting = PAGE_BYTES * page.len() / bytes_of(&page).max(1);
+                page_records.store(fitting.clamp(1, PAGE_RECORDS_MAX), Relaxed);
+                Ok(page)
+            }
+        };
+        let pages = pages.map_ok(fetch).try_buffered(PAGES_AT_ONCE);
+        read_ahead(pages.try_filter(|page| ready(!page.is_empty())).boxed(), 2 * PAGE_BYTES)
+    }
+
+    async fn page(&self, mut keys: &[KeyValue], revision: i64) -> Result<Vec<KeyValue>> {
+        let (mut page, mut at_once) = (Vec::new(), keys.len());
+        while !keys.is_empty() {
+            let (part, rest) = keys.split_at(at_once.min(keys.len()));
+            let end = successor(&part[part.len() - 1].key);
+            match self.range(range(part[0].key.clone(), end, revision)).await {
+                Err(error) if is_too_large(&error) && at_once > 1 => at_once /= 2,
+                found => {
+                    page.extend(found?.kvs);
+                    keys = rest;
+                }
+            }
+        }
+        Ok(page)
+    }
+
+    pub(crate) async fn header(&self, key: Bytes, revision: i64) -> Result<ResponseHeader> {
+        let request = RangeRequest { key, revision, count_only: true, ..Default::default() };
+        self.range(request).await?.header.context("the source's answer has no header")
+    }
+
+    pub(crate) async fn range(&self, range: RangeRequest) -> Result<RangeResponse> {
+        let call = |channel| {
+            let request = self.request(range.clone());
+            let mut client = KvClient::new(channel).max_decoding_message_size(usize::MAX);
+            async move { client.range(request).await }
+        };
+        Ok(self.endpoints.call(call).await?.into_inner())
+    }
+
+    pub(crate) fn request<T>(&self, message: T) -> tonic::Request<T> {
+        let mut request = tonic::Request::new(message);
+        // Otherwise a member that is cut off lets a watch wait in silence.
+        request.metadata_mut().insert("hasleader", "true".parse().expect("it is ASCII"));
+        if let Some(shard) = self.shard {
+            request.metadata_mut().insert("blindlog-shard", shard.0.into());
+        }
+        request
+    }
+}
+
+/// Only a `serializable` range may span a blindlog's shards.
+pub(crate) fn range(key: Bytes, range_end: Bytes, revision: i64) -> RangeRequest {
+    let key = key.max(ZERO);
+    RangeRequest { key, range_end, revision, serializable: revision == 0, ..Default::default() }
+}
+
+pub(crate) fn is_too_large(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<Failed>().is_some_and(|it| it.status.code() == Code::ResourceExhausted)
+}

@@ -44,7 +44,7 @@ mod stripes;
 mod tls;
 mod view;
 
-pub use allowance::read_until;
+pub use allowance::{is_turn_over, read_until};
 pub use backlog::{is_draining, leave_to_kernel, limit_backlog};
 pub use backoff::{limit_backoff, reset_on_close};
 pub use cert_identity::CertIdentity;

@@ -93,8 +93,10 @@ impl Arrivals {
 
 impl Arrival {
     pub async fn serve(self, api: Arc<Api>, place: Place) -> anyhow::Result<()> {
+        let connection =
+            connection::serve(api, place.clone(), self.tls, self.caller, self.handshake_time);
         tokio::select! {
-            ended = connection::serve(api, place, self.tls, self.caller, self.handshake_time) => ended,
+            ended = place.run(connection) => ended,
             () = self.occupant.evicted() => anyhow::bail!("others need its room"),
         }
     }

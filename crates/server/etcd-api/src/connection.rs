@@ -1,4 +1,4 @@
-//! One client's connection: HTTP/2's handshake, then a task for each call.
+//! One client's connection: HTTP/2's handshake, then one task for it and all its calls.
 
 use std::future::poll_fn;
 use std::io;
@@ -6,18 +6,18 @@ use std::net::Shutdown;
 use std::os::fd::AsFd;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
+use std::task;
 use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
-use futures_util::FutureExt;
+use futures_util::{FutureExt, StreamExt, stream};
 use h2::RecvStream;
 use parking_lot::MutexGuard;
 use reactors::Place;
 use records::Request::{Compact, DeleteRange, Put, Range, Txn};
 use tokio::io::AsyncBufReadExt;
 use tokio::net::TcpStream;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::rustls::ProtocolVersion;
 use tokio_rustls::server::TlsStream;
@@ -25,6 +25,7 @@ use tonic::{Code, Status};
 
 use crate::answer::Answer;
 use crate::backlog::Backlog;
+use crate::calls::Calls;
 use crate::cork::{Cork, Progress};
 use crate::grpc::{self, Incoming, Responder, decode};
 use crate::inflow::Inflow;
@@ -86,6 +87,14 @@ enum Question {
     Load,
 }
 
+enum Event<Accepted> {
+    Call(Accepted),
+    /// The client should open another connection.
+    Closing,
+    /// After an error, it is not left time to take its answers.
+    Ending(anyhow::Result<()>),
+}
+
 pub async fn serve(
     api: Arc<Api>,
     place: Place,
@@ -143,46 +152,6 @@ pub async fn serve(
             () = key_life.until_ending() => {}
         }
     };
-    let calls = async {
-        let mut closing = std::pin::pin!(closing);
-        // A call that has been reset no longer counts for HTTP/2, though its task has yet to run.
-        let unstarted = Arc::new(Semaphore::new(CONNECTION_CALLS));
-        loop {
-            let call = tokio::select! {
-                call = poll_fn(|cx| backlog.poll_accept(cx, |cx| http.poll_accept(cx))) => call,
-                // GOAWAY. Calls that cross it on the wire are still taken, and answered.
-                () = &mut closing, if is_open.load(Relaxed) => {
-                    is_open.store(false, Relaxed);
-                    http.graceful_shutdown();
-                    continue;
-                }
-            };
-            let Some((request, mut responder)) = call.transpose()? else {
-                return Ok(());
-            };
-            connection.first_call_at.get_or_init(Instant::now);
-            keepalive.note_call();
-            connection.tables.have_held(backlog.recent_calls());
-            if poll_fn(|context| responder.poll_reset(context)).now_or_never().is_some() {
-                continue;
-            }
-            if let Err(refusal) = check_metadata(&request) {
-                match Fault::of(&request) {
-                    Some(fault) => fault.answer(responder, None, None, &connection.tables),
-                    None => grpc::fail(responder, refusal),
-                }
-                continue;
-            }
-            // Waiting counts against the task's budget even when there is no need to.
-            let place = match unstarted.clone().try_acquire_owned() {
-                Ok(place) => place,
-                Err(_) => unstarted.clone().acquire_owned().await.expect("it is never closed"),
-            };
-            // Boxed, since whatever a call last waited for keeps its task's memory.
-            tokio::spawn(Box::pin(connection.clone().serve_call(request, responder, place)));
-        }
-    };
-    let calls = thread_share::in_turns(client, calls);
     let link_is_congested = || connection.api.host.link_is_congested();
     let is_draining = || net::is_draining(&*socket());
     let mut loss = net::LossMonitor::default();
@@ -202,30 +171,58 @@ pub async fn serve(
         is_in_the_way,
         sample_loss,
     );
-    let closed = tokio::select! {
-        closed = calls => closed,
-        // No stream is reset, since stock clients would send a write again. To them a connection
-        // that ends is UNAVAILABLE, and they take only reads to another keeper.
-        () = connection.api.closing.until_over() => Ok(()),
-        stalled = watching => {
-            if stalled.as_ref().is_err_and(|error| error.is::<Stalled>()) {
-                net::reset_on_close(&*socket())?;
+    let ending = async {
+        tokio::select! {
+            // No stream is reset, since stock clients would send a write again. To them a connection
+            // that ends is UNAVAILABLE, and they take only reads to another keeper.
+            () = connection.api.closing.until_over() => Ok(()),
+            stalled = watching => {
+                if stalled.as_ref().is_err_and(|error| error.is::<Stalled>()) {
+                    net::reset_on_close(&*socket())?;
+                }
+                stalled
             }
-            return stalled;
+            () = connection.api.gate.until_shut_out(&connection.caller) => {
+                // The kernel may still hold answers for it.
+                net::reset_on_close(&*socket())?;
+                anyhow::bail!("its certificate no longer counts")
+            }
+            () = connection.tables.until_too_large() => anyhow::bail!("its name has no room for it"),
+            error = connection.api.host.identity().distrusts(&connection.caller.proof) => Err(error.into()),
         }
-        () = connection.api.gate.until_shut_out(&connection.caller) => {
-            // The kernel may still hold answers for it.
-            net::reset_on_close(&*socket())?;
-            anyhow::bail!("its certificate no longer counts")
-        }
-        () = connection.tables.until_too_large() => anyhow::bail!("its name has no room for it"),
-        error = connection.api.host.identity().distrusts(&connection.caller.proof) => return Err(error.into()),
     };
+    let (closing, ending) = (closing.map(|()| Event::Closing), ending.map(Event::Ending));
+    let mut guards = Box::pin(stream::select(closing.into_stream(), ending.into_stream()));
+    let serving = async {
+        let mut calls = Calls::new();
+        loop {
+            let accept = |cx: &mut task::Context| {
+                backlog.poll_accept(cx, |cx| http.poll_accept(cx)).map(Event::Call)
+            };
+            match calls.run_until(accept, |cx| guards.select_next_some().poll_unpin(cx)).await {
+                Event::Call(Some(Ok((request, responder)))) => {
+                    connection.tables.have_held(backlog.recent_calls());
+                    if let Some(responder) = connection.screen(&request, responder) {
+                        calls.start(Box::pin(connection.clone().serve_call(request, responder)));
+                    }
+                }
+                Event::Call(closed) => return Ok(closed.transpose().map(drop)),
+                // GOAWAY. Calls that cross it on the wire are still taken, and answered.
+                Event::Closing => {
+                    is_open.store(false, Relaxed);
+                    http.graceful_shutdown();
+                }
+                Event::Ending(ended) => return ended.map(Ok),
+            }
+        }
+    };
+    let closed = thread_share::in_turns(client, serving).await?;
+    drop(guards);
     let api = connection.api.clone();
     let tcp = socket().as_fd().try_clone_to_owned()?.into();
     drop((http, tls, connection));
     _ = timeout(keepalive::VANISHED, linger(&api, tcp)).await;
-    closed
+    Ok(closed?)
 }
 
 /// Waits for the client to close its end. Until then the kernel may still hold answers for it, and
@@ -245,13 +242,22 @@ impl Connection {
         *self.first_call_at.get_or_init(Instant::now)
     }
 
-    async fn serve_call(
-        self: Arc<Self>,
-        call: http::Request<RecvStream>,
-        mut to: Responder,
-        unstarted: OwnedSemaphorePermit,
-    ) {
-        drop(unstarted);
+    /// `None` if the call has been given up already, or is refused for its metadata.
+    fn screen(&self, call: &http::Request<RecvStream>, mut to: Responder) -> Option<Responder> {
+        self.first_call_at();
+        self.keepalive.note_call();
+        if poll_fn(|context| to.poll_reset(context)).now_or_never().is_some() {
+            return None;
+        }
+        let Err(refusal) = check_metadata(call) else { return Some(to) };
+        match Fault::of(call) {
+            Some(fault) => fault.answer(to, None, None, &self.tables),
+            None => grpc::fail(to, refusal),
+        }
+        None
+    }
+
+    async fn serve_call(self: Arc<Self>, call: http::Request<RecvStream>, mut to: Responder) {
         let _entry = self.tables.entry();
         let is_watch = call.uri().path() == "/etcdserverpb.Watch/Watch";
         let reads_status = Fault::reads_status(&call);
@@ -454,7 +460,7 @@ mod tests {
 
     #[test]
     fn a_call_is_charged_for_the_size_of_its_task() {
-        fn task_bytes<A, B, C, D, Task>(_: impl Fn(A, B, C, D) -> Task) -> usize {
+        fn task_bytes<A, B, C, Task>(_: impl Fn(A, B, C) -> Task) -> usize {
             size_of::<Task>()
         }
         assert!(task_bytes(Connection::serve_call) + (1 << 10) <= crate::quota::CALL_BYTES);

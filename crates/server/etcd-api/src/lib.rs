@@ -10,6 +10,7 @@ mod answer;
 mod arrivals;
 mod backlog;
 mod bulk;
+mod calls;
 mod closing;
 mod cluster;
 mod connection;
@@ -100,7 +101,10 @@ pub async fn serve(
     });
 
     let watched = api.clone();
-    let gather = move || _ = watched.quota.is_busy().then(turns::wait_for_next);
+    let gather = move || {
+        thread_share::forget_turns();
+        watched.quota.is_busy().then(turns::wait_for_next);
+    };
     // Apart from the threads of links, so that no flood of requests can delay a heartbeat.
     let threads = tokio::runtime::Handle::current().metrics().num_workers();
     let reactors = Reactors::start("clients", threads, gather)?;
@@ -112,9 +116,7 @@ pub async fn serve(
         tokio::select! {
             asked_at = &mut stop => break asked_at,
             arrival = port.next() => {
-                let place = reactors.next_place();
-                let connection = arrival.serve(api.clone(), place.clone());
-                connections.spawn(place.run(connection));
+                connections.spawn(arrival.serve(api.clone(), reactors.next_place()));
             }
             Some(ended) = connections.join_next() => if let Ok(Err(error)) = ended {
                 tracing::debug!("a client's connection ended: {error:#}");

@@ -5,7 +5,7 @@
 //! line, and the thread runs all else that is ready before each further turn.
 
 use std::cell::RefCell;
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
@@ -19,7 +19,7 @@ const TURN: Duration = Duration::from_millis(1);
 
 thread_local! {
     /// Only an authority can add a name.
-    static SHARES: RefCell<HashMap<ClientId, Arc<Share>>> = RefCell::default();
+    static SHARES: RefCell<BTreeMap<ClientId, Arc<Share>>> = RefCell::default();
 }
 
 #[derive(Default)]
@@ -29,7 +29,12 @@ struct Share {
     line: tokio::sync::Mutex<()>,
 }
 
-/// Runs the reading and writing of a connection of `client`.
+/// For a thread that has run out of work, so that no name has kept another waiting.
+pub fn forget_turns() {
+    SHARES.with_borrow_mut(BTreeMap::clear);
+}
+
+/// Runs a connection of `client`, with its calls.
 pub async fn in_turns<T>(client: ClientId, work: impl Future<Output = T>) -> T {
     let (mut work, mut has_waited) = (pin!(work), false);
     loop {

@@ -153,10 +153,6 @@ impl Admission {
         outcome
     }
 
-    pub fn calls(&self) -> usize {
-        self.load.lock().calls
-    }
-
     async fn wait_for_room<'a>(
         &'a self,
         connection: &'a ConnectionLoad,

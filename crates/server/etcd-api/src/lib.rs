@@ -100,10 +100,9 @@ pub async fn serve(
         is_crowded: AtomicBool::new(false),
     });
 
-    let watched = api.clone();
-    let gather = move || {
+    let gather = || {
         thread_share::forget_turns();
-        watched.quota.is_busy().then(turns::wait_for_next);
+        turns::wait_for_next();
     };
     // Apart from the threads of links, so that no flood of requests can delay a heartbeat.
     let threads = tokio::runtime::Handle::current().metrics().num_workers();

@@ -84,9 +84,6 @@ const CLIENT_SMALL_PAGE_BYTES: usize = 64 * MIB;
 /// enough for 90,000, and leaves room in the link's queue for the client's reads.
 const CLIENT_FORWARDED_WAIT_BYTES: usize = 16 * MIB;
 
-/// With this many calls under way, a short pause adds little to the time that each takes.
-const BUSY_CALLS: usize = 128;
-
 pub struct KeeperQuota {
     calls: Pool,
     pub tables: Pool,
@@ -187,10 +184,6 @@ impl KeeperQuota {
             short_threads: Pool::new(CLIENT_SHORT_THREADS),
             long_threads: Pool::new(CLIENT_LONG_THREADS),
         }
-    }
-
-    pub fn is_busy(&self) -> bool {
-        self.writes.iter().chain(&self.reads).map(Admission::calls).sum::<usize>() >= BUSY_CALLS
     }
 }
 

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 use membership::Desired;
 use net::Identity;
 use paxos::{Opening, Signed};
+use reactors::{Answers, Asker};
 use store::{Folder, Reader, Store};
 use tokio::sync::{oneshot, watch};
 
@@ -37,8 +38,8 @@ pub(crate) struct Driver {
     is_displaced: bool,
     started: Instant,
     last_request_id: RequestId,
-    writers: HashMap<RequestId, oneshot::Sender<WriteResult>>,
-    readers: HashMap<RequestId, oneshot::Sender<ReadResult>>,
+    writers: HashMap<RequestId, Asker<WriteResult>>,
+    readers: HashMap<RequestId, Asker<ReadResult>>,
     retirement: Option<Retirement>,
     status: watch::Sender<Published>,
     status_at: Duration,
@@ -95,7 +96,7 @@ impl Driver {
         self.follow_store(false, Duration::ZERO)?;
         while !self.is_displaced {
             let wake_at =
-                self.keeper.wake_at().min(inbox.requests.look_at().unwrap_or(Duration::MAX));
+                if inbox.requests.is_due() { Duration::ZERO } else { self.keeper.wake_at() };
             let first =
                 inbox.mail.recv_timeout(wake_at.saturating_sub(self.started.elapsed())).ok();
             let now = self.started.elapsed();
@@ -107,8 +108,7 @@ impl Driver {
                 Some(_) => inbox.requests.drain(),
                 None => Vec::new(),
             };
-            let under_way = self.writers.len() + self.readers.len();
-            for request in requests.into_iter().chain(inbox.requests.take(under_way, now)) {
+            for request in requests.into_iter().chain(inbox.requests.take()) {
                 self.take_request(request, now);
             }
             let outputs = self.keeper.poll(now, SystemTime::now());
@@ -206,6 +206,7 @@ impl Driver {
 
     /// Answers to clients that have hung up are dropped.
     fn carry_out(&mut self, outputs: Vec<Output>, inbox: &mut Inbox) -> store::Result<()> {
+        let (mut wrote, mut may_read) = (Answers::default(), Answers::default());
         for output in outputs {
             match output {
                 Output::Membership(membership) => {
@@ -222,14 +223,16 @@ impl Driver {
                     self.workers.run(job);
                 }
                 Output::Wrote(request_id, result) => {
-                    _ = self.writers.remove(&request_id).expect("one answer each").send(result);
+                    wrote.push(self.writers.remove(&request_id).expect("one answer each"), result);
                 }
                 Output::MayRead(request_id, result) => {
                     let reader = result.map(|()| self.reader.clone());
-                    _ = self.readers.remove(&request_id).expect("one answer each").send(reader);
+                    may_read
+                        .push(self.readers.remove(&request_id).expect("one answer each"), reader);
                 }
                 Output::StartOver(slot) => {
                     tracing::warn!(%slot, "starting over with an empty store");
+                    drop((wrote, may_read));
                     return self.replace_store(|folder| folder.start_over(slot), inbox);
                 }
                 // Someone took the room between a look at the disk and a write.
@@ -238,6 +241,7 @@ impl Driver {
                         shard::pause_for_space();
                         shard::open(folder)
                     };
+                    drop((wrote, may_read));
                     return self.replace_store(reopen, inbox);
                 }
                 Output::Stop(error) => return Err(error),

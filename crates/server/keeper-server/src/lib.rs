@@ -81,7 +81,7 @@ impl Handle {
     /// Returns committed state that includes every write acknowledged before the call. Rights
     /// that are checked afterwards are no older than that state's.
     pub async fn read(&self) -> Result<Snapshot, Refusal> {
-        let (answer, answered) = oneshot::channel();
+        let (answer, answered) = reactors::ask();
         self.requests.send(Request::Read(answer))?;
         let snapshot = answered.await.unwrap_or(Err(Refusal::NoLeader))?.snapshot();
         await_configuration(&self.identity, snapshot.configuration_version()).await?;
@@ -120,7 +120,7 @@ impl Handle {
 
     /// `command` and the reply are as in [`machine`].
     async fn submit(&self, command: Bytes) -> WriteResult {
-        let (answer, answered) = oneshot::channel();
+        let (answer, answered) = reactors::ask();
         self.requests.send(Request::Write(command, answer))?;
         answered.await.unwrap_or(Err(Refusal::TimedOut))
     }

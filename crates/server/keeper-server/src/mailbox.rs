@@ -122,8 +122,8 @@ pub(crate) fn turn_away_during<T: Send>(
 
 fn refuse(request: Request) {
     match request {
-        Request::Write(_, answer) => drop(answer.send(Err(Refusal::NoLeader))),
-        Request::Read(answer) => drop(answer.send(Err(Refusal::NoLeader))),
+        Request::Write(_, asker) => asker.answer(Err(Refusal::NoLeader)),
+        Request::Read(asker) => asker.answer(Err(Refusal::NoLeader)),
     }
 }
 
@@ -170,7 +170,7 @@ mod tests {
         let reconnected = Mail::Input(Input::AcceptorReconnected(MemberId(1)));
         let linked = Mail::Input(Input::KeeperLink { to: KeeperId(1), is_up: true });
         let erase = || {
-            let ((write, written), (read, may_read)) = (oneshot::channel(), oneshot::channel());
+            let ((write, written), (read, may_read)) = (reactors::ask(), reactors::ask());
             requests.send(Request::Write("put".into(), write)).unwrap();
             requests.send(Request::Read(read)).unwrap();
             for mail in [reconnected, Mail::Retire(oneshot::channel().0), linked] {
@@ -196,10 +196,10 @@ mod tests {
     fn a_request_waits_for_a_store_that_is_soon_back() {
         let (_mailbox, requests, mut inbox) = Inbox::open();
         let erase = || {
-            requests.send(Request::Write("put".into(), oneshot::channel().0)).unwrap();
+            requests.send(Request::Write("put".into(), reactors::ask().0)).unwrap();
             std::thread::sleep(LOOK_INTERVAL * 4);
         };
         turn_away_during(&mut inbox, 0, Duration::MAX, erase);
-        assert_eq!(inbox.requests.take(0, Duration::ZERO).len(), 1);
+        assert_eq!(inbox.requests.take().len(), 1);
     }
 }

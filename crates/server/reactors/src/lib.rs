@@ -8,6 +8,7 @@
 //! Each thread has a runtime of its own. What a task spawns stays on the thread where it began, and
 //! so does a socket, unless it is a [`Socket`].
 
+mod batches;
 mod socket;
 mod width;
 
@@ -24,6 +25,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
+pub use batches::{Answers, Asker, ask, wake_soon};
 pub use socket::Socket;
 use width::{SAMPLE_INTERVAL, Width};
 
@@ -68,7 +70,8 @@ pub async fn ask_all() {
 }
 
 impl Reactors {
-    /// Each of the `count` threads calls `before_sleep` when it has run out of work.
+    /// Each of the `count` threads calls `before_sleep` when it has run out of work. If that parks
+    /// the thread, [`Answers`] unpark it.
     pub fn start(
         name: &str,
         count: usize,
@@ -92,6 +95,7 @@ impl Reactors {
                 .build()?;
             let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
             std::thread::Builder::new().name(name.into()).spawn(move || {
+                batches::settle(runtime.handle().clone());
                 _ = runtime.block_on(stopped);
                 runtime.shutdown_background();
             })?;

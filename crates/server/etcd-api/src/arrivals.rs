@@ -16,7 +16,7 @@ use tokio_rustls::server::TlsStream;
 
 use crate::not_grpc::{self, Fault};
 use crate::rights::Caller;
-use crate::{Api, connection};
+use crate::{Api, session};
 
 /// A handshake can stall as a connection can (see [`crate::keepalive`]), and its client waits for it 20 s.
 const RULES: PortRules = PortRules {
@@ -93,10 +93,8 @@ impl Arrivals {
 
 impl Arrival {
     pub async fn serve(self, api: Arc<Api>, place: Place) -> anyhow::Result<()> {
-        let connection =
-            connection::serve(api, place.clone(), self.tls, self.caller, self.handshake_time);
         tokio::select! {
-            ended = place.run(connection) => ended,
+            ended = session::serve(api, place, self.tls, self.caller, self.handshake_time) => ended,
             () = self.occupant.evicted() => anyhow::bail!("others need its room"),
         }
     }

@@ -1,57 +1,34 @@
-//! One client's connection: HTTP/2's handshake, then one task for it and all its calls.
+//! What the calls of one client's [`Connection`] share, and the way of each from request to response.
 
 use std::future::poll_fn;
-use std::io;
-use std::net::Shutdown;
-use std::os::fd::AsFd;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
-use std::task;
 use std::time::Duration;
 
-use anyhow::Context;
 use bytes::Bytes;
-use futures_util::{FutureExt, StreamExt, stream};
+use futures_util::FutureExt;
 use h2::RecvStream;
-use parking_lot::MutexGuard;
 use reactors::Place;
 use records::Request::{Compact, DeleteRange, Put, Range, Txn};
-use tokio::io::AsyncBufReadExt;
-use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep, timeout};
-use tokio_rustls::rustls::ProtocolVersion;
-use tokio_rustls::server::TlsStream;
+use tokio::time::{Instant, sleep};
 use tonic::{Code, Status};
 
 use crate::answer::Answer;
-use crate::backlog::Backlog;
-use crate::calls::Calls;
-use crate::cork::{Cork, Progress};
+use crate::cork::Progress;
 use crate::grpc::{self, Incoming, Responder, decode};
 use crate::inflow::Inflow;
-use crate::keepalive::{self, Keepalive, Stalled};
-use crate::key_life::KeyLife;
+use crate::keepalive::Keepalive;
 use crate::metadata::{Metadata, Terms};
 use crate::metering;
 use crate::not_grpc::{self, Fault};
-use crate::quota::{CALL_WINDOW_BYTES, CONNECTION_CALLS, ConnectionQuota, client_id};
-use crate::receipt::{Pinger, Receipts};
+use crate::quota::{CALL_WINDOW_BYTES, ConnectionQuota, client_id};
+use crate::receipt::Receipts;
 use crate::rights::{Caller, Need};
 use crate::tables::Tables;
-use crate::{Api, errors, operations, thread_share, turns, watch};
+use crate::{Api, errors, operations, turns, watch};
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// What the kernel may hold unsent, ahead of a ping: four seconds' worth at 500 kbit/s.
-const BACKLOG_BYTES_MAX: usize = 256 << 10;
-
-/// Room for every call's window, so that calls waiting for memory cannot hold up the others.
-const CONNECTION_WINDOW_BYTES: usize = 2 * CONNECTION_CALLS * CALL_WINDOW_BYTES;
 /// Room for a large token. As HTTP/2 counts them, with 32 bytes for each field.
 const METADATA_BYTES_MAX: usize = 32 << 10;
-/// Up to this, a call that has too much is told so. Clients learn it when they connect, and
-/// beyond it get only HTTP's 431.
-const HEADER_BYTES_MAX: u32 = 64 << 10;
 /// However short, each takes memory before the call has been charged for any.
 const METADATA_FIELDS_MAX: usize = 512;
 
@@ -68,6 +45,8 @@ pub struct Connection {
     pub tables: Arc<Tables>,
     pub keepalive: Keepalive,
     pub receipts: Receipts,
+    /// False once GOAWAY has been sent.
+    pub is_open: AtomicBool,
     first_call_at: OnceLock<Instant>,
     pub sending: Progress,
     receiving: Progress,
@@ -87,163 +66,39 @@ enum Question {
     Load,
 }
 
-enum Event<Accepted> {
-    Call(Accepted),
-    /// The client should open another connection.
-    Closing,
-    /// After an error, it is not left time to take its answers.
-    Ending(anyhow::Result<()>),
-}
-
-pub async fn serve(
-    api: Arc<Api>,
-    place: Place,
-    mut tls: TlsStream<net::Socket>,
-    caller: Caller,
-    round_trip: Duration,
-) -> anyhow::Result<()> {
-    let first_bytes =
-        timeout(HANDSHAKE_TIMEOUT, tls.fill_buf()).await.context("no handshake")??;
-    if not_grpc::is_http1(first_bytes) {
-        return Ok(Fault::Version.answer_http1(tls, grpc::MESSAGE_BYTES_MAX as u64).await?);
-    }
-    net::limit_backoff(&tls.get_ref().0, keepalive::VANISHED)?;
-    net::limit_backlog(&tls.get_ref().0, BACKLOG_BYTES_MAX)?;
-    let (sending, receiving) = (Progress::default(), Progress::default());
-    let backlog = Arc::<Backlog>::default();
-    let key_life = Arc::<KeyLife>::default();
-    let keeps_its_key = tls.get_ref().1.protocol_version() == Some(ProtocolVersion::TLSv1_2);
-    let counted = keeps_its_key.then(|| key_life.clone());
-    let cork = Cork::new(tls, sending.clone(), receiving.clone(), backlog.clone(), counted);
-    let tls = cork.stream();
-    let socket = || MutexGuard::map(tls.lock(), |tls| tls.get_mut().get_mut().0);
-    let http = h2::server::Builder::new()
-        .max_concurrent_streams(CONNECTION_CALLS as u32)
-        .initial_window_size(CALL_WINDOW_BYTES as u32)
-        .initial_connection_window_size(CONNECTION_WINDOW_BYTES as u32)
-        .max_send_buffer_size(CALL_WINDOW_BYTES)
-        .max_header_list_size(HEADER_BYTES_MAX)
-        // After a stall, a client may give up all its calls before we have seen them.
-        .max_pending_accept_reset_streams(4 * CONNECTION_CALLS)
-        .handshake(cork);
-    let mut http = timeout(HANDSHAKE_TIMEOUT, http).await.context("no handshake")??;
-    let pings = http.ping_pong().expect("taken once");
-    let name = caller.proof.cert.bearer.name();
-    let client = client_id(name, !api.gate.denies(&caller, Need::Admission));
-    let quota = ConnectionQuota::new(&api.quota, client);
-    let connection = Arc::new(Connection {
-        tables: Tables::new(api.quota.tables.room(client), quota.calls.clone()),
-        quota,
-        api,
-        place,
-        caller,
-        keepalive: Keepalive::default(),
-        receipts: Receipts::default(),
-        first_call_at: OnceLock::new(),
-        sending,
-        receiving,
-    });
-    let (keepalive, is_open) = (&connection.keepalive, AtomicBool::new(true));
-    let closing = async {
-        tokio::select! {
-            () = connection.api.until_closing() => {}
-            () = keepalive.until_stalled() => {}
-            () = connection.tables.until_large() => {}
-            () = key_life.until_ending() => {}
-        }
-    };
-    let link_is_congested = || connection.api.host.link_is_congested();
-    let is_draining = || net::is_draining(&*socket());
-    let mut loss = net::LossMonitor::default();
-    // A socket that has failed is for HTTP/2 to report.
-    let sample_loss = || drop(loss.sample(&*socket()));
-    let is_in_the_way = || {
-        !is_open.load(Relaxed)
-            && (connection.tables.are_large()
-                || key_life.is_ending()
-                || connection.api.is_crowded.load(Relaxed))
-    };
-    let watching = keepalive.watch(
-        Pinger::new(pings, &connection.receipts, &is_open),
-        round_trip,
-        link_is_congested,
-        is_draining,
-        is_in_the_way,
-        sample_loss,
-    );
-    let ending = async {
-        tokio::select! {
-            // No stream is reset, since stock clients would send a write again. To them a connection
-            // that ends is UNAVAILABLE, and they take only reads to another keeper.
-            () = connection.api.closing.until_over() => Ok(()),
-            stalled = watching => {
-                if stalled.as_ref().is_err_and(|error| error.is::<Stalled>()) {
-                    net::reset_on_close(&*socket())?;
-                }
-                stalled
-            }
-            () = connection.api.gate.until_shut_out(&connection.caller) => {
-                // The kernel may still hold answers for it.
-                net::reset_on_close(&*socket())?;
-                anyhow::bail!("its certificate no longer counts")
-            }
-            () = connection.tables.until_too_large() => anyhow::bail!("its name has no room for it"),
-            error = connection.api.host.identity().distrusts(&connection.caller.proof) => Err(error.into()),
-        }
-    };
-    let (closing, ending) = (closing.map(|()| Event::Closing), ending.map(Event::Ending));
-    let mut guards = Box::pin(stream::select(closing.into_stream(), ending.into_stream()));
-    let serving = async {
-        let mut calls = Calls::new();
-        loop {
-            let accept = |cx: &mut task::Context| {
-                backlog.poll_accept(cx, |cx| http.poll_accept(cx)).map(Event::Call)
-            };
-            match calls.run_until(accept, |cx| guards.select_next_some().poll_unpin(cx)).await {
-                Event::Call(Some(Ok((request, responder)))) => {
-                    connection.tables.have_held(backlog.recent_calls());
-                    if let Some(responder) = connection.screen(&request, responder) {
-                        calls.start(Box::pin(connection.clone().serve_call(request, responder)));
-                    }
-                }
-                Event::Call(closed) => return Ok(closed.transpose().map(drop)),
-                // GOAWAY. Calls that cross it on the wire are still taken, and answered.
-                Event::Closing => {
-                    is_open.store(false, Relaxed);
-                    http.graceful_shutdown();
-                }
-                Event::Ending(ended) => return ended.map(Ok),
-            }
-        }
-    };
-    let closed = thread_share::in_turns(client, serving).await?;
-    drop(guards);
-    let api = connection.api.clone();
-    let tcp = socket().as_fd().try_clone_to_owned()?.into();
-    drop((http, tls, connection));
-    _ = timeout(keepalive::VANISHED, linger(&api, tcp)).await;
-    Ok(closed?)
-}
-
-/// Waits for the client to close its end. Until then the kernel may still hold answers for it, and
-/// would throw them away if a closed socket were sent anything, such as a window update.
-async fn linger(api: &Api, socket: std::net::TcpStream) -> io::Result<()> {
-    socket.shutdown(Shutdown::Write)?;
-    let (mut socket, mut sink) = (TcpStream::from_std(socket)?, tokio::io::sink());
-    tokio::select! {
-        discarded = tokio::io::copy(&mut socket, &mut sink) => discarded.map(drop),
-        () = api.closing.until_over() => net::leave_to_kernel(socket.into_std()?),
-    }
-}
-
 impl Connection {
+    pub fn new(
+        api: Arc<Api>,
+        place: Place,
+        caller: Caller,
+        sending: Progress,
+        receiving: Progress,
+    ) -> Arc<Self> {
+        let name = caller.proof.cert.bearer.name();
+        let client = client_id(name, !api.gate.denies(&caller, Need::Admission));
+        let quota = ConnectionQuota::new(&api.quota, client);
+        Arc::new(Self {
+            tables: Tables::new(api.quota.tables.room(client), quota.calls.clone()),
+            quota,
+            api,
+            place,
+            caller,
+            keepalive: Keepalive::default(),
+            receipts: Receipts::default(),
+            is_open: AtomicBool::new(true),
+            first_call_at: OnceLock::new(),
+            sending,
+            receiving,
+        })
+    }
+
     /// Only then is the client known to have finished connecting.
     pub fn first_call_at(&self) -> Instant {
         *self.first_call_at.get_or_init(Instant::now)
     }
 
     /// `None` if the call has been given up already, or is refused for its metadata.
-    fn screen(&self, call: &http::Request<RecvStream>, mut to: Responder) -> Option<Responder> {
+    pub fn screen(&self, call: &http::Request<RecvStream>, mut to: Responder) -> Option<Responder> {
         self.first_call_at();
         self.keepalive.note_call();
         if poll_fn(|context| to.poll_reset(context)).now_or_never().is_some() {
@@ -257,7 +112,7 @@ impl Connection {
         None
     }
 
-    async fn serve_call(self: Arc<Self>, call: http::Request<RecvStream>, mut to: Responder) {
+    pub async fn serve_call(self: Arc<Self>, call: http::Request<RecvStream>, mut to: Responder) {
         let _entry = self.tables.entry();
         let is_watch = call.uri().path() == "/etcdserverpb.Watch/Watch";
         let reads_status = Fault::reads_status(&call);

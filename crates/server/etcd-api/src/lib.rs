@@ -35,6 +35,7 @@ mod remote;
 mod rights;
 mod routing;
 mod scatter;
+mod session;
 mod slow_start;
 mod tables;
 mod thread_share;

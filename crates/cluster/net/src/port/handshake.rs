@@ -1,5 +1,6 @@
 //! A stranger's TLS handshake, with bounds on what it may send.
 
+use std::cell::Cell;
 use std::io::{self, ErrorKind, IoSlice};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::pin::Pin;
@@ -23,10 +24,17 @@ const HANDSHAKE: Amount = Amount { bytes: 40 << 10, records: 96 };
 /// A record's type, version and length.
 const HEADER_BYTES: usize = 5;
 
+thread_local! {
+    /// Lent to one socket after another, and so still in the processor's cache.
+    static SPARE_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
 /// A socket that reads ahead, though not for a stranger.
 pub struct Buffered {
     socket: reactors::Socket,
-    buffer: Box<[u8]>,
+    buffer_bytes: usize,
+    /// Empty unless some of it is unread.
+    buffer: Vec<u8>,
     unread: std::ops::Range<usize>,
     stranger: Option<Stranger>,
 }
@@ -63,14 +71,14 @@ pub async fn accept_tls(
     let socket = TakingTurns(Buffered { stranger, ..Buffered::new(tcp, 0) });
     let mut tls = TlsAcceptor::from(config).accept(socket).await?;
     let socket = &mut tls.get_mut().0.0;
-    (socket.stranger, socket.buffer) = (None, vec![0; buffer_bytes].into());
+    (socket.stranger, socket.buffer_bytes) = (None, buffer_bytes);
     Ok(tls)
 }
 
 impl Buffered {
     pub(crate) fn new(tcp: TcpStream, buffer_bytes: usize) -> Self {
-        let (socket, buffer) = (reactors::Socket::new(tcp), vec![0; buffer_bytes].into());
-        Self { socket, buffer, unread: 0..0, stranger: None }
+        let (socket, buffer) = (reactors::Socket::new(tcp), Vec::new());
+        Self { socket, buffer_bytes, buffer, unread: 0..0, stranger: None }
     }
 }
 
@@ -112,7 +120,7 @@ impl AsyncRead for Buffered {
         cx: &mut Context<'_>,
         buf: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Self { socket, buffer, unread, stranger } = self.get_mut();
+        let Self { socket, buffer_bytes, buffer, unread, stranger } = self.get_mut();
         if let Some(stranger) = stranger {
             // Before the read, since the one that ends a handshake may bring much that follows it.
             stranger.check(HANDSHAKE)?;
@@ -121,15 +129,21 @@ impl AsyncRead for Buffered {
             stranger.count(&buf.filled()[before..]);
             return Poll::Ready(if stranger.is_answered { Ok(()) } else { stranger.check(HELLO) });
         }
+        let mut polled = Poll::Ready(Ok(()));
         if unread.start == unread.end {
-            let mut ahead = ReadBuf::new(buffer);
-            ready!(Pin::new(socket).poll_read(cx, &mut ahead))?;
+            *buffer = SPARE_BUFFER.take();
+            buffer.resize(buffer.len().max(*buffer_bytes), 0);
+            let mut ahead = ReadBuf::new(&mut buffer[..*buffer_bytes]);
+            polled = Pin::new(socket).poll_read(cx, &mut ahead);
             *unread = 0..ahead.filled().len();
         }
         let length = unread.len().min(buf.remaining());
         buf.put_slice(&buffer[unread.start..][..length]);
         unread.start += length;
-        Poll::Ready(Ok(()))
+        if unread.start == unread.end {
+            SPARE_BUFFER.set(std::mem::take(buffer));
+        }
+        polled
     }
 }
 

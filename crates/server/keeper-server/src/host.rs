@@ -311,7 +311,7 @@ impl Host {
             status.refusing = status.refusing.or(noted);
             refusing.extend(status.refusing.map(|trouble| (id, trouble)));
             let mut status = serde_json::json!(status);
-            status["configuration_version"] = keeper.applied.borrow().configuration.into();
+            status["configuration_version"] = keeper.0.applied.borrow().configuration.into();
             status["history"] = self.0.histories.lock().get(&id).cloned().into();
             shards.insert(id, status);
         }

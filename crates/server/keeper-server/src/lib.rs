@@ -49,7 +49,10 @@ const RETIREMENT_MAX: Duration = Duration::from_secs(2);
 
 /// One shard's running keeper, as its clients see it.
 #[derive(Clone)]
-pub struct Handle {
+pub struct Handle(Arc<Ways>);
+
+/// The ways to the keeper's thread, and from it.
+struct Ways {
     identity: Identity,
     mailbox: mpsc::Sender<Mail>,
     requests: requests::Sender,
@@ -73,7 +76,7 @@ type ReadResult = Result<Reader, Refusal>;
 impl Handle {
     /// Has the leader execute `command`, and returns its reply once that is committed.
     pub async fn write(&self, command: Bytes) -> Result<Bytes, Refusal> {
-        await_life(&self.identity).await?;
+        await_life(&self.0.identity).await?;
         let reply = self.submit(machine::execute(machine::ANY_VERSION, &command)).await?;
         Ok(machine::open_reply(reply).expect("no version is later"))
     }
@@ -82,16 +85,16 @@ impl Handle {
     /// that are checked afterwards are no older than that state's.
     pub async fn read(&self) -> Result<Snapshot, Refusal> {
         let (answer, answered) = reactors::ask();
-        self.requests.send(Request::Read(answer))?;
+        self.0.requests.send(Request::Read(answer))?;
         let snapshot = answered.await.unwrap_or(Err(Refusal::NoLeader))?.snapshot();
-        await_configuration(&self.identity, snapshot.configuration_version()).await?;
+        await_configuration(&self.0.identity, snapshot.configuration_version()).await?;
         Ok(snapshot)
     }
 
     /// This keeper's own store, for figures. Nothing confirms that it is up to date.
     pub async fn look(&self) -> Option<Reader> {
         let (answer, answered) = oneshot::channel();
-        _ = self.mailbox.send(Mail::Look(answer));
+        _ = self.0.mailbox.send(Mail::Look(answer));
         answered.await.ok()
     }
 
@@ -104,30 +107,30 @@ impl Handle {
     /// the requests made until then are answered, or after a short while. It serves later ones too.
     pub async fn retire(&self) {
         let (farewell, may_leave) = oneshot::channel();
-        _ = self.mailbox.send(Mail::Retire(farewell));
+        _ = self.0.mailbox.send(Mail::Retire(farewell));
         _ = tokio::time::timeout(RETIREMENT_MAX, may_leave).await;
     }
 
     /// Changes as soon as more of the log has been applied, and closes when the keeper stops.
     pub fn applied(&self) -> watch::Receiver<Applied> {
-        self.applied.clone()
+        self.0.applied.clone()
     }
 
     /// At most a heartbeat old.
     pub fn status(&self) -> Arc<Status> {
-        self.status.borrow().read()
+        self.0.status.borrow().read()
     }
 
     /// `command` and the reply are as in [`machine`].
     async fn submit(&self, command: Bytes) -> WriteResult {
         let (answer, answered) = reactors::ask();
-        self.requests.send(Request::Write(command, answer))?;
+        self.0.requests.send(Request::Write(command, answer))?;
         answered.await.unwrap_or(Err(Refusal::TimedOut))
     }
 
     fn deliver(&self, input: Input) {
         // If the keeper has stopped, it has lost its place, or `Host::stopped` says why.
-        _ = self.mailbox.send(Mail::Input(input));
+        _ = self.0.mailbox.send(Mail::Input(input));
     }
 }
 

@@ -18,7 +18,7 @@ use crate::mailbox::Inbox;
 use crate::published::Published;
 use crate::site_key::Held;
 use crate::workers::Workers;
-use crate::{Applied, Handle, machine};
+use crate::{Applied, Handle, Ways, machine};
 
 /// How soon a new leader looks whether its log has the latest configuration.
 const COPY_INTERVAL: Duration = Duration::from_millis(50);
@@ -60,14 +60,14 @@ impl Running {
         let (apply, applied) = watch::channel(Applied::default());
         let links = Links::listen(identity, listener, shard, mailbox.clone());
         let workers = Workers::start(shard.0, mailbox.clone())?;
-        let handle = Handle { identity: identity.clone(), mailbox, requests, status, applied };
+        let ways = Ways { identity: identity.clone(), mailbox, requests, status, applied };
         let outlets = (identity.clone(), publish, apply);
         let driver = Driver::new(settings, folder, store, links, workers, outlets);
         let ((end, ended), span) = (oneshot::channel(), tracing::Span::current());
         std::thread::Builder::new().name("keeper".into()).spawn(move || {
             _ = end.send(span.in_scope(|| driver.run(&mut inbox)).context(failure));
         })?;
-        Ok(Self { handle, shard, ended })
+        Ok(Self { handle: Handle(ways.into()), shard, ended })
     }
 
     /// Returns an opening that does not give this keeper its place, once the folder is closed.
@@ -107,7 +107,7 @@ pub(crate) fn open(folder: &Folder) -> store::Result<Store> {
 }
 
 async fn pass_on_openings(keeper: &Handle, shard: ShardId) -> Infallible {
-    let (mut views, mut last) = (keeper.identity.views(), Default::default());
+    let (mut views, mut last) = (keeper.0.identity.views(), Default::default());
     loop {
         if let Some(opening) = views.borrow_and_update().directory().opening(shard)
             && std::mem::replace(&mut last, opening.unverified().rank()) != last
@@ -143,13 +143,13 @@ async fn trim_former_site_key(keeper: &Handle) -> Infallible {
 
 /// While the keeper leads, it commits the latest configuration that it has heard of.
 async fn copy_configurations(keeper: &Handle, shard: ShardId) -> Infallible {
-    let mut views = keeper.identity.views();
+    let mut views = keeper.0.identity.views();
     loop {
         _ = tokio::time::timeout(COPY_INTERVAL, views.changed()).await;
         if keeper.status().state != State::Leader {
             continue;
         }
-        let (view, own) = (views.borrow().clone(), keeper.applied.borrow().configuration);
+        let (view, own) = (views.borrow().clone(), keeper.0.applied.borrow().configuration);
         let command = match view.directory().configuration() {
             Some(latest) if Some(latest.version) > own => machine::copy(latest),
             None if shard == CONFIGURATION_SHARD => {

@@ -8,10 +8,12 @@ mod slot_times;
 mod stages;
 mod traffic;
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::sync::LazyLock;
 use std::time::Instant;
 
-use prometheus::{HistogramVec, IntCounter, IntCounterVec, IntGauge, IntGaugeVec};
+use prometheus::{Histogram, HistogramVec, IntCounter, IntCounterVec, IntGauge, IntGaugeVec};
 use prometheus::{register_histogram_vec, register_int_counter};
 use prometheus::{register_int_counter_vec, register_int_gauge_vec};
 
@@ -81,6 +83,14 @@ static REQUEST_SECONDS: LazyLock<HistogramVec> = LazyLock::new(|| {
     register_histogram_vec!("blindlog_request_seconds", help, &["shard", "kind"], bounds)
         .expect(UNIQUE)
 });
+
+type RequestLabels = (Option<(u16, Kind)>, Outcome, &'static str);
+
+thread_local! {
+    /// Finding a meter by its labels takes longer than counting does, and a lock that threads share.
+    static REQUEST_METERS: RefCell<BTreeMap<RequestLabels, (IntCounter, Option<Histogram>)>> =
+        const { RefCell::new(BTreeMap::new()) };
+}
 
 static ELECTIONS_WON: LazyLock<IntCounterVec> = LazyLock::new(|| {
     let help = "Times that this keeper has begun to lead.";
@@ -165,13 +175,13 @@ pub struct Request {
     is_taken: bool,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
     Read,
     Write,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Outcome {
     Ok,
     /// The request was at fault.
@@ -220,12 +230,20 @@ impl Drop for Request {
         if self.is_taken {
             return;
         }
-        let shard = self.route.map(|(shard, _)| shard.to_string()).unwrap_or_default();
-        REQUESTS.with_label_values(&[&shard, self.method, self.outcome.label()]).inc();
-        if let (Some((_, kind)), Outcome::Ok) = (self.route, self.outcome) {
-            let seconds = self.began.elapsed().as_secs_f64();
-            REQUEST_SECONDS.with_label_values(&[&shard, kind.label()]).observe(seconds);
-        }
+        let (route, method, outcome) = (self.route, self.method, self.outcome);
+        let look_up = || {
+            let shard = route.map(|(shard, _)| shard.to_string()).unwrap_or_default();
+            let timed = route.filter(|_| outcome == Outcome::Ok);
+            (
+                REQUESTS.with_label_values(&[&shard, method, outcome.label()]),
+                timed.map(|(_, kind)| REQUEST_SECONDS.with_label_values(&[&shard, kind.label()])),
+            )
+        };
+        REQUEST_METERS.with_borrow_mut(|known| {
+            let (count, seconds) = known.entry((route, outcome, method)).or_insert_with(look_up);
+            count.inc();
+            seconds.iter().for_each(|it| it.observe(self.began.elapsed().as_secs_f64()));
+        });
     }
 }
 

@@ -33,6 +33,7 @@ func notGRPC(r *run) {
 		{"POST", "/etcdserverpb.KV/Put", "application/grpc", ""},
 		{"POST", "/etcdserverpb.KV/Put", "application/grpc-web+proto", framed},
 		{"POST", "/etcdserverpb.KV/Put", "application/proto", string(message)},
+		{"POST", "/etcdserverpb.Watch/Watch", "application/grpc", json},
 		{"POST", "/etcdserverpb.KV/Save", "application/grpc", framed},
 		{"PUT", "/etcdserverpb.KV/Put", "application/grpc", framed},
 	}

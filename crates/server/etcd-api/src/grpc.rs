@@ -119,6 +119,14 @@ impl Requests {
         false
     }
 
+    /// Fails unless the call begins as a message does. That is left to be read.
+    pub async fn check_first(&mut self) -> Result<(), Status> {
+        while self.arrived.len() < PREFIX_BYTES {
+            self.arrived.put(self.stream.next().await.ok().flatten().ok_or_else(cut_short)?);
+        }
+        take_prefix(&mut &self.arrived[..], STREAMED_BYTES_MAX).map(drop)
+    }
+
     /// `None` once the client has sent its last. Giving up on it loses nothing.
     pub async fn next(&mut self) -> Result<Option<Bytes>, Status> {
         loop {

@@ -16,6 +16,7 @@
 //! the time nor the order tells which of them had news.
 
 mod library;
+mod resumption;
 mod sleepers;
 mod source;
 mod tail;
@@ -43,13 +44,15 @@ use crate::connection::Connection;
 use crate::errors;
 use crate::grpc::{self, Outgoing, Requests, Responder};
 use crate::inflow::Inflow;
+use crate::not_grpc::Fault;
 use crate::pool::{Grant, Pool, Room};
 use crate::receipt::Receipt;
 use crate::rights::Need;
 pub use library::Library;
+use resumption::Resumption;
 use source::SMALL_PAGE;
 pub use source::{Ask, Source, Tails};
-use watcher::{OUTAGE, RETRY_PAUSE, Watcher};
+use watcher::{OUTAGE, RETRY_PAUSE, Start, Watcher};
 
 /// The id in the answer to a request that made no watch.
 const NO_WATCH: i64 = -1;
@@ -111,6 +114,7 @@ struct Watches {
     next_id: i64,
     /// When each shard was last found to be stuck, so that further watches need not wait as long.
     stuck_at: HashMap<ShardId, Instant>,
+    resumption: Resumption,
 }
 
 /// A watch of which its client is yet to be told.
@@ -118,8 +122,8 @@ struct Begun {
     shard: ShardId,
     watch: WatchCreateRequest,
     room: Grant,
-    /// `None` if its shard is stuck.
-    response: Option<WatchResponse>,
+    response: WatchResponse,
+    start: Start,
 }
 
 /// A watch that has been sent `created`, and nothing else.
@@ -128,7 +132,7 @@ struct Announced {
     watch: WatchCreateRequest,
     room: Grant,
     begun: WatchResponse,
-    is_begun: bool,
+    start: Start,
 }
 
 struct Open {
@@ -147,11 +151,23 @@ pub async fn serve(
     let Connection { api, caller, quota, .. } = &*connection;
     let requires_leader = request.headers().get("hasleader").is_some_and(|value| value == "true");
     let library = Library::of(request.headers());
+    let reads_status = Fault::reads_status(&request);
     let mut stream = Inflow::new(request.into_body());
     match stream.gather_during(api.gate.check(caller, Need::Admission)).await {
         Ok(_) => {}
         Err(status) if status.code() == Code::PermissionDenied => return grpc::fail(to, status),
         Err(_) => return grpc::fail(to, unavailable(requires_leader)),
+    }
+    let mut requests = Requests::new(stream);
+    // Once the response has begun, its HTTP status is 200.
+    if !reads_status {
+        tokio::select! {
+            checked = requests.check_first() => if let Err(status) = checked {
+                return Fault::Body.answer(to, Some(status), Some(room), &connection.tables);
+            },
+            () = api.until_closing() => {}
+            () = connection.keepalive.until_making_way() => {}
+        }
     }
     let Some(mut outgoing) = Outgoing::begin(to, &connection.tables) else { return };
     let (outbox, letters) = mpsc::channel(1);
@@ -182,9 +198,10 @@ pub async fn serve(
         denied: HashSet::new(),
         next_id: library.first_watch_id(),
         stuck_at: HashMap::new(),
+        resumption: Resumption::default(),
     };
     // The outbox closes with the last watch, so the status never cuts a response short.
-    let ended = tokio::try_join!(async { Ok(watches.run(Requests::new(stream)).await) }, async {
+    let ended = tokio::try_join!(async { Ok(watches.run(requests).await) }, async {
         deliver(&connection, letters, &mut outgoing, Arc::new(room), may_stall).await.ok_or(())
     },);
     if let Ok((status, ())) = ended {
@@ -325,8 +342,16 @@ impl Watches {
             Ok(admitted) => admitted,
             Err(reason) => return call.tell_last(ShardId(0), refusal(reason)).await.map(|()| None),
         };
-        let response = self.begin(shard, &watch).await?;
-        Ok(Some(Begun { shard, watch, room, response }))
+        let (response, start) = match self.resumption.stand_in(shard, watch.start_revision) {
+            Some(response) => (response, Start::Unconfirmed),
+            None => match self.begin(shard, &watch).await? {
+                Some(begun) => (begun, Start::Begun),
+                // Only the shard can tell where a watch from now on begins.
+                None if watch.start_revision <= 0 => (cancelled(SHARD_IS_STUCK), Start::Stuck),
+                None => (WatchResponse::default(), Start::Stuck),
+            },
+        };
+        Ok(Some(Begun { shard, watch, room, response, start }))
     }
 
     /// Sends `created`. `None` if the watch has been refused.
@@ -335,18 +360,16 @@ impl Watches {
         begun: Begun,
         receipt: Option<Arc<Receipt>>,
     ) -> Result<Option<Announced>, Status> {
-        let (Begun { shard, mut watch, room, response }, call) = (begun, self.call.clone());
-        let (begun, is_begun) = match response {
-            Some(begun) => (begun, true),
-            // Only the shard can tell where a watch from now on begins.
-            None if watch.start_revision <= 0 => (cancelled(SHARD_IS_STUCK), false),
-            None => (WatchResponse::default(), false),
-        };
+        let (Begun { shard, mut watch, room, response: begun, start }, call) =
+            (begun, self.call.clone());
         if let Err(reason) = call.check_rights(&watch) {
             return call.tell_last(shard, refusal(reason)).await.map(|()| None);
         }
         if !begun.cancel_reason.is_empty() {
             return call.tell_last(shard, refusal(&begun.cancel_reason)).await.map(|()| None);
+        }
+        if start == Start::Begun {
+            self.resumption.note_confirmed(shard, revision(&begun));
         }
         if watch.watch_id == 0 {
             let mut ids = self.next_id..;
@@ -358,11 +381,11 @@ impl Watches {
         let header = Some(header);
         let created = WatchResponse { header, watch_id, created: true, ..Default::default() };
         call.tell(shard, created, receipt).await;
-        Ok(Some(Announced { shard, watch, room, begun, is_begun }))
+        Ok(Some(Announced { shard, watch, room, begun, start }))
     }
 
     async fn start(&mut self, announced: Announced) -> Result<(), Status> {
-        let Announced { shard, mut watch, room, begun, is_begun } = announced;
+        let Announced { shard, mut watch, room, begun, start } = announced;
         if begun.canceled {
             let last = WatchResponse { watch_id: watch.watch_id, ..begun };
             return self.call.tell_last(shard, last).await;
@@ -370,7 +393,7 @@ impl Watches {
         if watch.start_revision == 0 {
             watch.start_revision = revision(&begun) + 1;
         }
-        self.open(shard, watch, room, is_begun);
+        self.open(shard, watch, room, start);
         Ok(())
     }
 
@@ -407,7 +430,7 @@ impl Watches {
     }
 
     /// The task sees to its own rights, since this one may be waiting for a client that has stalled.
-    fn open(&mut self, shard: ShardId, watch: WatchCreateRequest, room: Grant, is_begun: bool) {
+    fn open(&mut self, shard: ShardId, watch: WatchCreateRequest, room: Grant, start: Start) {
         let (watch_id, key, range_end) =
             (watch.watch_id, watch.key.clone(), watch.range_end.clone());
         let range = Arc::new(WatchCreateRequest { key, range_end, ..Default::default() });
@@ -416,7 +439,7 @@ impl Watches {
         let task = self.tasks.spawn(async move {
             let Connection { api, caller, .. } = &*connection;
             tokio::select! {
-                ending = watcher.run(is_begun) => ending,
+                ending = watcher.run(start) => ending,
                 () = api.gate.until_denied(caller, Need::Watch(&watched)) => Ok(denial(watch_id)),
             }
         });

@@ -26,6 +26,16 @@ pub const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A response is cut into fragments of about this size, for a watch that asks for that.
 const FRAGMENT_BYTES: usize = 2 << 20;
 
+/// What its shard had said of a watch when its client was sent `created`.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Start {
+    Begun,
+    /// It had not been asked.
+    Unconfirmed,
+    /// It had not answered.
+    Stuck,
+}
+
 pub struct Watcher {
     call: Arc<Call>,
     shard: ShardId,
@@ -65,11 +75,19 @@ impl Watcher {
 
     /// Returns its last response. A shard that does not answer ends the whole call, so that the
     /// client tries another keeper, unless that would only break off watches that are doing well.
-    pub async fn run(mut self, is_begun: bool) -> Result<WatchResponse, Status> {
+    pub async fn run(mut self, start: Start) -> Result<WatchResponse, Status> {
         let call = self.call.clone();
         let source = call.source(self.shard);
-        if !is_begun {
-            let begun = self.until_answered(source, Instant::now()).await?;
+        if start != Start::Begun {
+            let (asked_at, mut prompt) = (Instant::now(), None);
+            if start == Start::Unconfirmed {
+                let _served = call.served.clone();
+                prompt = source.begin(&self.watch).await.ok();
+            }
+            let begun = match prompt {
+                Some(begun) => begun,
+                None => self.until_answered(source, asked_at).await?,
+            };
             if begun.canceled {
                 let last = call.check_rights(&self.watch).map_or_else(cancelled, |()| begun);
                 return Ok(WatchResponse { watch_id: self.watch.watch_id, ..last });

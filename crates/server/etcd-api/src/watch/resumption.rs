@@ -1,0 +1,59 @@
+//! A client that has lost its keeper asks for each watch again only once the last is created. If each
+//! waited for a confirmed read, a thousand would take 23 s across a WAN.
+//!
+//! So during such a [`Resumption`], `created` is sent at once, with a revision that was confirmed
+//! for the same call a moment ago. That tells the client nothing new. The watch then makes its own
+//! read, side by side with the others, before it sends anything else.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use etcd_proto::{ResponseHeader, WatchResponse};
+use paxos::ShardId;
+use tokio::time::Instant;
+
+/// A call's first watches are always told the present revision.
+const CONFIRMED_WATCHES_MIN: usize = 8;
+const REVISION_AGE_MAX: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub struct Resumption {
+    confirmed_watches: usize,
+    revisions: HashMap<ShardId, (i64, Instant)>,
+}
+
+impl Resumption {
+    pub fn note_confirmed(&mut self, shard: ShardId, revision: i64) {
+        self.confirmed_watches += 1;
+        self.revisions.insert(shard, (revision, Instant::now()));
+    }
+
+    /// What to take for the shard's answer to a watch from `start_revision`, if it need not be asked first.
+    pub fn stand_in(&self, shard: ShardId, start_revision: i64) -> Option<WatchResponse> {
+        let &(revision, confirmed_at) = self.revisions.get(&shard)?;
+        let header = Some(ResponseHeader { revision, ..Default::default() });
+        (self.confirmed_watches >= CONFIRMED_WATCHES_MIN
+            && confirmed_at.elapsed() < REVISION_AGE_MAX
+            && (1..=revision + 1).contains(&start_revision))
+        .then(|| WatchResponse { header, ..Default::default() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_watch_of_the_past_that_closely_follows_many_is_created_unasked() {
+        let (mut resumption, shard) = (Resumption::default(), ShardId(0));
+        for _ in 0..CONFIRMED_WATCHES_MIN {
+            assert!(resumption.stand_in(shard, 5).is_none());
+            resumption.note_confirmed(shard, 9);
+        }
+        let told = |start| resumption.stand_in(shard, start).map(|it| it.header.unwrap().revision);
+        assert_eq!([-1, 0, 1, 10, 11].map(told), [None, None, Some(9), Some(9), None]);
+        assert!(resumption.stand_in(ShardId(1), 5).is_none());
+        tokio::time::advance(REVISION_AGE_MAX).await;
+        assert_eq!(told(5), None);
+    }
+}

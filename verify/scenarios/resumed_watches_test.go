@@ -1,0 +1,83 @@
+package scenarios
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"blindlog/verify/cluster"
+)
+
+// Most of these are created before their shard has been asked about them.
+func TestManyWatchesThatAreResumedInTurnEachGetTheirOwnAnswer(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	client := connect(t, c, c.Keepers()[1])
+	var revisions []int64
+	for number := range 4 {
+		put, err := client.Put(patiently(t), "k", fmt.Sprint(number))
+		must(t, err)
+		revisions = append(revisions, put.Header.Revision)
+	}
+	_, err := client.Compact(patiently(t), revisions[1])
+	must(t, err)
+	call, err := pb.NewWatchClient(client.ActiveConnection()).Watch(patiently(t))
+	must(t, err)
+
+	owed := map[int64][]int64{} // by watch, the revisions that it has yet to be told
+	receive := func() *pb.WatchResponse {
+		told, err := call.Recv()
+		must(t, err)
+		rest := owed[told.WatchId]
+		if told.Canceled {
+			if len(rest) != len(revisions) || told.CompactRevision != revisions[1] {
+				t.Fatalf("a watch that is owed %v was told %v", rest, told)
+			}
+			rest = nil
+		}
+		for _, event := range told.Events {
+			if len(rest) == 0 || rest[0] < revisions[1] || event.Kv.ModRevision != rest[0] {
+				t.Fatalf("a watch that is owed %v was told %v", rest, told)
+			}
+			rest = rest[1:]
+		}
+		if owed[told.WatchId] = rest; len(rest) == 0 {
+			delete(owed, told.WatchId)
+		}
+		return told
+	}
+	for id := int64(1); id <= 400; id++ {
+		owed[id] = revisions[id%4:]
+		create := &pb.WatchCreateRequest{Key: []byte("k"), WatchId: id, StartRevision: owed[id][0]}
+		must(t, call.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}))
+		for !receive().Created {
+		}
+	}
+	for len(owed) > 0 {
+		receive()
+	}
+}
+
+func TestJSONThatIsSentToWatchGetsAnHTTPError(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	identity, err := c.TLS("client")
+	must(t, err)
+	client := http.Client{Transport: &http.Transport{TLSClientConfig: identity, ForceAttemptHTTP2: true}}
+	defer client.CloseIdleConnections()
+	for _, kind := range []string{"application/json", "application/grpc"} {
+		for _, body := range []string{`{"create_request": {"key": "aw=="}}`, "{}", ""} {
+			response, err := client.Post("https://"+c.Keepers()[0].Client+"/etcdserverpb.Watch/Watch", kind, strings.NewReader(body))
+			must(t, err)
+			text, _ := io.ReadAll(response.Body)
+			response.Body.Close()
+			if response.StatusCode < 400 || !strings.Contains(string(text), "not gRPC") {
+				t.Errorf("%q as %s got %s: %s", body, kind, response.Status, text)
+			}
+		}
+	}
+}

@@ -10,7 +10,7 @@ mod stamp;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 
 use crate::commands::{
     apply, cert, declare_lost, dev, fetch, import, init, inspect, plan, rebalance, recover, redeal,
@@ -18,11 +18,6 @@ use crate::commands::{
 };
 use crate::process::logging::Log;
 use crate::process::{allow_many_open_files, run_on};
-
-/// glibc hands large buffers back to the kernel at once, and faults them in again for the next
-/// batch. See `journal/allocator.md`.
-#[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// A replicated record store whose log lives as secret shares on machines that cannot read it.
 ///
@@ -67,12 +62,21 @@ enum Command {
     Inspect(inspect::Args),
     /// Offer load to a cluster, or to etcd, check every answer, and report latency
     Bench(Box<bench::Args>),
+    /// Print the script with which a shell completes these commands
+    Completions { shell: clap_complete::Shell },
 }
 
 fn version() -> &'static str {
     let (release, earlier) = (env!("CARGO_PKG_VERSION"), stamp::EARLIER_FORMATS.join(", "));
     let (data, protocol) = (stamp::DATA_FORMAT, net::PROTOCOL_VERSION);
     format!("{release} (data format {data}, also opens {earlier}; protocol {protocol})").leak()
+}
+
+fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Command::command(), "blindlog", &mut script);
+    output::say(String::from_utf8(script)?);
+    Ok(())
 }
 
 fn main() -> ExitCode {
@@ -94,6 +98,7 @@ fn main() -> ExitCode {
         Command::DeclareLost(args) => run_on(1, declare_lost::run(args)),
         Command::Recover(args) => recover::run(args),
         Command::Import(args) => run_on(4, import::run(args)),
+        Command::Completions { shell } => print_completions(shell),
         Command::Apply(args) => run_on(1, apply::run(args)),
         Command::Fetch(args) => run_on(1, fetch::run(args)),
         Command::Rebalance(args) => run_on(1, rebalance::run(args)),

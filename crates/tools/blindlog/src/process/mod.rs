@@ -1,5 +1,6 @@
 //! What a command needs of the operating system: threads, files, signals and a log.
 
+mod allocator;
 mod log_queue;
 pub mod logging;
 pub mod open_files;

@@ -7,6 +7,7 @@ mod dev;
 mod formats;
 mod harness;
 mod inspect;
+mod installing;
 mod lying_folders;
 mod lying_pool;
 mod monitor;

@@ -35,6 +35,8 @@ func TestABusyEtcdIsImportedWhileNodesAndTheCommandAreKilled(t *testing.T) {
 	compact(t, from, oldest)
 	fill(t, from.Client, 3100)
 	stopWriting := keepWriting(t, from.Client)
+	early := ours.Watch(t.Context(), "", clientv3.WithPrefix(), clientv3.WithRev(2), clientv3.WithCreatedNotify())
+	<-early
 
 	for _, step := range []string{"Copying the records", "Following"} {
 		run := from.importInto(t, c, "--follow")
@@ -55,6 +57,10 @@ func TestABusyEtcdIsImportedWhileNodesAndTheCommandAreKilled(t *testing.T) {
 	stopWriting()
 	run.sayYes()
 	run.awaitEnd(true, opened)
+
+	if told := <-early; len(told.Events) > 0 || told.CompactRevision < oldest {
+		t.Fatalf("a watch from before the import got %d events, and %v", len(told.Events), told.Err())
+	}
 
 	// What was loaded must be in the shares, like any write.
 	must(t, c.AwaitHealthy())
@@ -81,6 +87,12 @@ func TestLeasesAndCompactionOnTheWayFromEtcdIntoShards(t *testing.T) {
 	put(t, from.Client, "lock", "held", clientv3.WithLease(lease.ID))
 	from.importInto(t, c).awaitEnd(false, "--drop-leases")
 	requireClosed(t, ours)
+	persist(t, func(context.Context) error {
+		if said, _ := c.Command("status"); !strings.Contains(said, "closed to clients") {
+			return errors.New(said)
+		}
+		return nil
+	})
 	startEtcd(t).importInto(t, c).awaitEnd(false, "unfinished import")
 	from.importInto(t, c, "--abandon").awaitEnd(true, "empty again")
 	if left := get(t, ours, "", clientv3.WithPrefix(), clientv3.WithSerializable()); left.Count != 0 {
@@ -124,10 +136,11 @@ func TestFromBlindlog(t *testing.T) {
 
 func TestFromBlindlogWithShards(t *testing.T) {
 	t.Parallel()
-	from := startBlindlog(t, 2)
-	fill(t, from.Client, 200)
 	for _, shards := range []int{2, 3} {
 		t.Run(fmt.Sprint("Into", shards), func(t *testing.T) {
+			t.Parallel()
+			from := startBlindlog(t, 2)
+			fill(t, from.Client, 200)
 			c, ours := startTarget(t, cluster.Options{Shards: shards})
 			run := from.importInto(t, c, "--follow")
 			run.awaitText(ready)
@@ -148,10 +161,21 @@ func TestFromBlindlogWithShards(t *testing.T) {
 	}
 }
 
-func TestAClusterThatClientsHaveWrittenToIsRefused(t *testing.T) {
+func TestASwappedSourceAndAClusterInUseAreRefused(t *testing.T) {
 	t.Parallel()
 	from := startEtcd(t)
 	c, ours := startTarget(t, cluster.Options{Shards: 2})
+	port := portsForEtcd()
+	for _, outcome := range []string{ready, "the records differ"} {
+		t.Run(outcome, func(t *testing.T) {
+			twin := startEtcdAt(t, port)
+			put(t, twin.Client, "key", outcome)
+			twin.importInto(t, c, "--follow").awaitText(outcome)
+		})
+	}
+	requireClosed(t, ours)
+	from.importInto(t, c, "--abandon").awaitEnd(true, "empty again")
+
 	put(t, ours, "ours", "kept")
 	from.importInto(t, c).awaitEnd(false, "not empty")
 	from.importInto(t, c, "--abandon").awaitEnd(true, "nothing was changed")

@@ -9,11 +9,13 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -27,6 +29,20 @@ var (
 	etcdBinary   = flag.String("etcd", "etcd", "the etcd to import from")
 	sourceBinary = flag.String("source", cluster.Binary(), "the blindlog to import from")
 )
+
+// All etcds share one block of ports, or tests that each hold several could wait for each other.
+var portsForEtcd func() int
+
+func TestMain(m *testing.M) {
+	first, count, release, err := cluster.ReservePorts()
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer release()
+	var taken atomic.Int64
+	portsForEtcd = func() int { return first + int(taken.Add(2))%count }
+	m.Run()
+}
 
 // A process whose output is kept in a file.
 type process struct {
@@ -113,8 +129,10 @@ func firstFreePort(t *testing.T) int {
 	return first
 }
 
-func startEtcd(t *testing.T) source {
-	port := firstFreePort(t)
+func startEtcd(t *testing.T) source { return startEtcdAt(t, portsForEtcd()) }
+
+// etcd derives its cluster id from its address.
+func startEtcdAt(t *testing.T, port int) source {
 	clients, peers := fmt.Sprint("http://127.0.0.1:", port), fmt.Sprint("http://127.0.0.1:", port+1)
 	start(t, *etcdBinary, "--unsafe-no-fsync", "--listen-client-urls="+clients, "--advertise-client-urls="+clients,
 		"--listen-peer-urls="+peers, "--initial-advertise-peer-urls="+peers, "--initial-cluster=default="+peers,

@@ -17,14 +17,19 @@ pub struct History {
     pub since: Option<u64>,
     /// What overwritten and deleted records take.
     pub bytes: u64,
+    /// Whether an import or a restore is still writing it.
+    pub is_loading: bool,
 }
 
 impl History {
     pub fn of(view: &impl View) -> Result<Self, Error> {
-        let Counters { revision, compacted, history_bytes: bytes, .. } = Counters::load(view)?;
+        let Counters { revision, compacted, history_bytes: bytes, is_loading, .. } =
+            Counters::load(view)?;
         let oldest_revision = compacted.max(1);
-        let next = Version::load(view, Stamp { revision: oldest_revision + 1, change: 0 })?;
-        let since = next.map(|it| Clock::reading_at(view, it.written_at_seconds)).transpose()?;
-        Ok(Self { oldest_revision, revision, since, bytes })
+        // A shard that was imported has only some of its source's revisions.
+        let mut later = Version::scan(view, Stamp { revision: oldest_revision + 1, change: 0 });
+        let next = if oldest_revision < revision { later.next().transpose()? } else { None };
+        let since = next.map(|it| Clock::reading_at(view, it.2.written_at_seconds)).transpose()?;
+        Ok(Self { oldest_revision, revision, since, bytes, is_loading })
     }
 }

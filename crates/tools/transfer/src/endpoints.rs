@@ -95,6 +95,7 @@ impl Endpoints {
                 Err(_) => Status::unavailable("no answer"),
             };
             tries += 1;
+            self.has_answered.fetch_or(status.source().is_none(), Relaxed);
             let patience = if self.has_answered.load(Relaxed) { PATIENCE } else { FIRST_PATIENCE };
             if !may_pass(&status) || began.elapsed() > patience && tries > self.members.len() {
                 return Err(Failed { address: member.address.clone(), status }.into());
@@ -153,15 +154,16 @@ pub(crate) struct Failed {
 
 impl std::fmt::Display for Failed {
     fn fmt(&self, to: &mut std::fmt::Formatter) -> std::fmt::Result {
-        write!(to, "{}: {}", self.address, self.status.message())
+        match std::iter::successors(self.status.source(), |&it| it.source()).last() {
+            Some(cause) => {
+                write!(to, "{}: {cause}. Check the address and the certificates", self.address)
+            }
+            None => write!(to, "{}: {}", self.address, self.status.message()),
+        }
     }
 }
 
-impl Error for Failed {
-    fn source(&self) -> Option<&(dyn Error + 'static)> {
-        self.status.source()
-    }
-}
+impl Error for Failed {}
 
 /// A status has a source if the connection failed, and none if the server sent it.
 fn may_pass(status: &Status) -> bool {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
+use bytes::Bytes;
 use config::{Cluster, Partitioning};
 use etcd_proto::load_request::Step;
 use etcd_proto::loader_client::LoaderClient;
@@ -12,7 +13,8 @@ use keeper_server::shard_key::ShardMap;
 use paxos::ShardId;
 
 use crate::endpoints::Endpoints;
-use crate::{Load, LoadState, Phase, Tls};
+use crate::source::range;
+use crate::{KeyValue, Load, LoadState, Phase, Tls};
 
 #[derive(Clone)]
 pub struct Target {
@@ -108,6 +110,25 @@ impl Target {
             }
         }
         Ok(!closed.is_empty())
+    }
+
+    /// What the shards of an unfinished load hold in etcd's range from `key` to `end`, in order.
+    pub async fn read_range(&self, key: Bytes, end: Bytes, revision: i64) -> Result<Vec<KeyValue>> {
+        let of_shard = async |shard| {
+            let (mut records, mut from) = (Vec::new(), key.clone());
+            loop {
+                let read = Step::Read(range(from, end.clone(), revision));
+                let chunk = self.call(shard, 0, Some(read)).await?;
+                records.extend(chunk.kvs);
+                if chunk.next.is_empty() {
+                    return anyhow::Ok(records);
+                }
+                from = chunk.next;
+            }
+        };
+        let mut records = try_join_all(self.shards().map(of_shard)).await?.concat();
+        records.sort_by(|a, b| a.key.cmp(&b.key));
+        Ok(records)
     }
 
     /// All shards begin before any ends, so that no cleared one stands beside one that looks whole.

@@ -71,6 +71,10 @@ impl<'a> Overview<'a> {
                 _ => format!("Shard {id} is refusing writes: {why}."),
             };
         }
+        if self.shards.iter().any(|shard| shard.history().is_some_and(|it| it.is_loading)) {
+            return "The cluster is closed to clients until its import or restore has finished."
+                .into();
+        }
         let (acceptors, keepers) = self.spares().expect("every shard is serving");
         let margin = match acceptors.min(keepers) {
             0 => "one more failure could stop it".to_owned(),

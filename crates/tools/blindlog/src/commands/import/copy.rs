@@ -1,8 +1,8 @@
 //! Makes the target's records equal to the source's at one revision, and checks that they are.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, ensure};
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, try_join};
+use futures_util::{StreamExt, TryStreamExt, stream, try_join};
 use tokio::sync::mpsc;
 use transfer::{KeyValue, Load, one_by_one};
 
@@ -18,7 +18,7 @@ impl Import {
     pub(super) async fn copy_records(&self, load: &Load, revision: i64) -> Result<()> {
         let total = self.source.count(revision).await?;
         let (runs, mut to_fetch) = mpsc::channel(4);
-        let to_fetch = futures_util::stream::poll_fn(move |context| to_fetch.poll_recv(context));
+        let to_fetch = stream::poll_fn(move |context| to_fetch.poll_recv(context));
         let mut progress = Progress::new("records copied");
         let records = self.source.fetch(to_fetch.map(Ok).boxed(), revision);
         let copying = records.try_for_each_concurrent(BATCHES_AT_ONCE, |records| {
@@ -69,36 +69,45 @@ impl Import {
     }
 
     /// Reads both sides again, and compares every record from the key `from` on, which it moves along.
+    /// It stops early once it has compared `enough`.
     pub(super) async fn check_records(
         &self,
-        load: &Load,
         revision: i64,
         from: &mut Bytes,
-        records_max: usize,
+        mut enough: usize,
     ) -> Result<()> {
-        let mut theirs = one_by_one(self.source.records(from.clone(), revision));
-        let mut ours = load.read_all(from.clone(), revision, false);
-        let mut progress = Progress::new("records checked");
-        for _ in 0..records_max {
-            match try_join!(theirs.try_next(), ours.try_next())? {
-                (None, None) => break,
-                (Some(theirs), Some(ours)) if is_same(&theirs, &ours) => {
-                    progress.count(&[ours]);
-                    progress.report_if_due(String::new);
-                    *from = theirs.key;
+        // Each batch covers the keys since the one before, and an empty one covers the rest.
+        let batches =
+            self.source.records(from.clone(), revision).chain(stream::iter([Ok(Vec::new())]));
+        let mut covered = from.clone();
+        let pairs =
+            batches.map_ok(|theirs| {
+                let end = Bytes::from([theirs.last().map_or(&[][..], |it| &it.key), &[0]].concat());
+                let start = std::mem::replace(&mut covered, end.clone());
+                async move {
+                    Ok((theirs, self.target.read_range(start, end.clone(), revision).await?, end))
                 }
-                (theirs, ours) => {
-                    let [theirs, ours] = [theirs, ours].map(|it| {
-                        it.map_or("no more".into(), |it| {
-                            format!("one of revision {}", it.mod_revision)
-                        })
-                    });
-                    bail!(
-                        "the records differ: where the source has {theirs}, the new cluster has \
-                         {ours}. It stays closed. Empty it with --abandon, and import again"
-                    )
-                }
-            }
+            });
+        let (mut pairs, mut progress) =
+            (pairs.try_buffered(BATCHES_AT_ONCE), Progress::new("records checked"));
+        while enough > 0
+            && let Some((theirs, ours, end)) = pairs.try_next().await?
+        {
+            let alike = theirs.iter().zip(&ours).take_while(|(a, b)| is_same(a, b)).count();
+            let describe = |records: &[KeyValue]| match records.get(alike) {
+                Some(record) => format!("one of revision {}", record.mod_revision),
+                None => "none".into(),
+            };
+            ensure!(
+                alike == theirs.len().max(ours.len()),
+                "the records differ: where the source has {}, the new cluster has {}. It stays \
+                 closed. Empty it with --abandon, and import again",
+                describe(&theirs),
+                describe(&ours)
+            );
+            progress.count(&ours);
+            progress.report_if_due(String::new);
+            (*from, enough) = (end, enough.saturating_sub(alike));
         }
         progress.report("");
         Ok(())

@@ -9,12 +9,14 @@ mod progress;
 mod shards;
 mod switch_over;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use config::Cluster;
 use transfer::{KeyValue, Source, Target, Tls};
 
+use crate::admin::progress::await_leaders;
+use crate::health::survey::Survey;
 use crate::output::say;
 use switch_over::SwitchOver;
 
@@ -62,7 +64,9 @@ pub async fn run(args: Args) -> Result<()> {
     let target = Target::connect(&cluster)?;
     target.states().await.context("cannot use the new cluster")?;
     if args.abandon {
-        say(match target.abandon().await? {
+        let was_closed = target.abandon().await?;
+        until_status_agrees(&args.config).await?;
+        say(match was_closed {
             true => "The cluster is empty again, and open to clients.",
             false => "No import or restore is under way, so nothing was changed.",
         });
@@ -100,13 +104,23 @@ pub async fn run(args: Args) -> Result<()> {
             );
         }
     }
+    until_status_agrees(&args.config).await?;
     let states = import.target.states().await?;
     say(format!(
-        "Imported {} records, at revision {}. The new cluster is open: point the clients at it.",
+        "Imported {} records, at revision {}. The new cluster is open: point the clients at it.\n\
+         `blindlog status` says how far back its history reaches.",
         states.iter().map(|it| it.records).sum::<i64>(),
         states[0].revision
     ));
     Ok(())
+}
+
+/// Keepers bring their status up to date only twice a second.
+async fn until_status_agrees(config: &Path) -> Result<()> {
+    let is_closed = |survey: &Survey| survey.history().is_some_and(|it| it.is_loading);
+    await_leaders(config, |survey, _| Ok(is_closed(survey).then(|| "opening".into())))
+        .await
+        .map(drop)
 }
 
 impl Import {

@@ -138,7 +138,7 @@ impl Import {
         let (mut from, mut reached) = (Bytes::new(), reached.subscribe());
         loop {
             let revision = *reached.borrow_and_update();
-            match self.check_records(load, revision, &mut from, records_max).await {
+            match self.check_records(revision, &mut from, records_max).await {
                 Err(error) if is_compacted(&error) => reached.changed().await?,
                 Err(error) => return Err(error),
                 Ok(()) => return load.note_checked().await,

@@ -29,7 +29,7 @@ impl Import {
             say("Copying what has changed, and checking every record against the source.");
             let load = self.target.begin(&self.origin).await?;
             self.copy_records(&load, 0).await?;
-            let checked = self.check_records(&load, 0, &mut Bytes::new(), usize::MAX).await;
+            let checked = self.check_records(0, &mut Bytes::new(), usize::MAX).await;
             if self.source.shard_revisions().await? == still {
                 checked?;
                 load.advance_all(still.values().copied().fold(1, i64::max)).await?;

@@ -10,6 +10,7 @@ mod answer;
 mod arrivals;
 mod backlog;
 mod bulk;
+mod calls;
 mod closing;
 mod cluster;
 mod connection;
@@ -20,6 +21,7 @@ mod inflow;
 mod keepalive;
 mod key_life;
 mod kv;
+mod load;
 mod metadata;
 mod metering;
 mod not_grpc;
@@ -33,6 +35,7 @@ mod remote;
 mod rights;
 mod routing;
 mod scatter;
+mod session;
 mod slow_start;
 mod tables;
 mod thread_share;
@@ -98,8 +101,10 @@ pub async fn serve(
         is_crowded: AtomicBool::new(false),
     });
 
-    let watched = api.clone();
-    let gather = move || _ = watched.quota.is_busy().then(turns::wait_for_next);
+    let gather = || {
+        thread_share::forget_turns();
+        turns::wait_for_next();
+    };
     // Apart from the threads of links, so that no flood of requests can delay a heartbeat.
     let threads = tokio::runtime::Handle::current().metrics().num_workers();
     let reactors = Reactors::start("clients", threads, gather)?;
@@ -111,9 +116,7 @@ pub async fn serve(
         tokio::select! {
             asked_at = &mut stop => break asked_at,
             arrival = port.next() => {
-                let place = reactors.next_place();
-                let connection = arrival.serve(api.clone(), place.clone());
-                connections.spawn(place.run(connection));
+                connections.spawn(arrival.serve(api.clone(), reactors.next_place()));
             }
             Some(ended) = connections.join_next() => if let Ok(Err(error)) = ended {
                 tracing::debug!("a client's connection ended: {error:#}");

@@ -303,7 +303,7 @@ impl OwnLink {
         }
     }
 
-    /// An entry may share the link with the shares of the one before it, and with a link test.
+    /// An entry may share the link with the shares of the one before it, and with a trial's padding.
     /// This is nothing where a commit takes less than a heartbeat.
     fn delay(&mut self, cx: &Context) -> Duration {
         let timing = cx.settings.timing();

@@ -212,7 +212,8 @@ impl Reader {
     /// Writes and syncs about so many bytes beside the log, for the caller to time. A disk that is
     /// nearly full is given one block, or nothing.
     pub fn probe(&self, bytes: usize) -> Result<()> {
-        match self.shared.disk.probe(bytes.min(self.ample_bytes() as usize)).map_err(Error::from) {
+        let bytes = if self.ample_bytes() > 1 << 20 { bytes } else { 0 };
+        match self.shared.disk.probe(bytes).map_err(Error::from) {
             Err(error) if error.is_disk_full() => Ok(()),
             result => result,
         }

@@ -85,7 +85,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - A15, [puts-that-waited-at-a-stop](puts-that-waited-at-a-stop.md): stopping a standby failed a quarter of an import. Fixed.
 - [a-distant-client](a-distant-client.md): a client with over 750 ms of round trip was asked to reconnect every few seconds. Fixed.
 - A15, [an-import-that-began-too-fast](an-import-that-began-too-fast.md): the first puts of an import waited too long, and were refused. Fixed.
-- A12, [an-overload-on-one-connection](an-overload-on-one-connection.md): large writes that wait their turn can time out. Open.
+- A12, [an-overload-on-one-connection](an-overload-on-one-connection.md): large writes that wait their turn could time out. Fixed by [one budget](../one-budget.md).
 - A15, [an-import-beside-a-link-test](an-import-beside-a-link-test.md): one slow second had an import refused, or cut a put short at a stop. Fixed. A caller with under 12 s left is still told of it as an overload.
 - L9, [responses-of-short-records](responses-of-short-records.md): responses of a ninth of the stated limits were refused. Partly open.
 - L9, [refused-for-dropped-records](refused-for-dropped-records.md): a descending range was refused for records that it would not return. Fixed.

@@ -1,4 +1,4 @@
-// Promise A12, at the slowest links and disks that it covers. See docs/write-path.md, "Backpressure".
+// Promise A12, at the slowest links and disks that it covers. See docs/flow-control.md.
 
 package scenarios
 

@@ -109,7 +109,7 @@ impl Keeper {
             members: Members::new(settings.bootstrap.clone()),
             log: Log::new(store, now),
             copies: Copies::default(),
-            writes: Writes::new(incarnation),
+            writes: Writes::new(incarnation, &settings.tuning),
             refusals: Refusals::default(),
             reads: Reads::new(rng.next_u64()),
             peers: Peers::new(&settings),
@@ -154,9 +154,9 @@ impl Keeper {
         let settings = Settings { bootstrap: self.members.latest.clone(), ..self.settings.clone() };
         let mut fresh = Self::new(settings, store, StdRng::from_rng(&mut self.rng), now);
         fresh.subscription.succeed(&self.subscription);
+        std::mem::swap(&mut fresh.writes, &mut self.writes);
         let copies = std::mem::take(&mut self.copies).survive(&self.log);
         *self = Self {
-            writes: std::mem::take(&mut self.writes),
             copies,
             liars: std::mem::take(&mut self.liars),
             lost_acceptors: std::mem::take(&mut self.lost_acceptors),
@@ -312,8 +312,8 @@ impl Keeper {
                     self.writes.handle_outcome(ballot, request_id, outcome, now, &mut self.out);
                 }
             }
-            (Message::Taken(ballot, request_ids), _) => {
-                request_ids.into_iter().for_each(|id| self.writes.handle_taken(ballot, id));
+            (Message::Taken(ballot, request_ids, queued), _) => {
+                self.writes.handle_taken(ballot, &request_ids, queued, now);
             }
             (Message::Reconnected, _) => {
                 self.writes.expect_losses(from, now + self.settings.tuning.election_timeout);
@@ -447,8 +447,7 @@ impl Keeper {
             term.declare_lost(self.lost_acceptors.declared(term.leader()));
             // On a stalled disk, term after term would else add its challenges to the last one's.
             let may_audit = !self.probe.has_pool_job_from_before(self.term_begun_at);
-            let is_link_full = false;
-            term.poll(holds_on, may_audit, is_link_full, wall_clock, context!(self, now));
+            term.poll(holds_on, may_audit, wall_clock, context!(self, now));
             self.lost_acceptors.observe(term.leader(), now);
         }
         self.transfer_leadership_if_due(now);
@@ -512,6 +511,7 @@ impl Keeper {
     fn announce(&mut self, now: Duration) {
         let leader = self.peers.leader(now);
         let lacks_values = !self.log.reader().is_whole();
+        let flow = self.writes.flow();
         let heartbeat = Heartbeat {
             lead: self.term.as_ref().map(Term::lead),
             backup: self.term.as_ref().and_then(Term::backup),
@@ -525,6 +525,8 @@ impl Keeper {
             lacks_space: self.term.is_some() && self.is_low_on_space(),
             low_on_space: self.log.reader().usage().low_on_space,
             congested: self.writes.are_congested(now),
+            queued_writes: flow.queued_writes,
+            overloaded: flow.overloaded,
             retired: self.is_retired(now),
             done_with: self.writes.done_with(),
             site_key: self.wanted_site_key_at_hand(),

@@ -18,7 +18,7 @@
 mod bottleneck;
 mod copies;
 mod feed;
-mod held_bytes;
+mod flow;
 mod job;
 mod keeper;
 mod liars;
@@ -37,13 +37,14 @@ mod settings;
 mod status;
 mod streak;
 mod term;
-mod timed_window;
 
-pub use held_bytes::HeldBytes;
+pub use flow::HeldBytes;
 pub use job::{Done, Job, Lane, RUNS_MAX};
 pub use keeper::{Input, Keeper, restart_point};
 pub use messages::{Refusal, RequestId};
 pub use outbox::Output;
 pub use pending::REFUSAL_MEMORY;
 pub use settings::{Bootstrap, Settings};
-pub use status::{AcceptorState, AcceptorStatus, Lag, Liar, Offence, State, Status, Trouble};
+pub use status::{
+    AcceptorState, AcceptorStatus, Brake, Flow, Lag, Liar, Offence, State, Status, Trouble,
+};

@@ -52,7 +52,8 @@ pub enum Message {
     /// Those that the sender has, of the ones in this range that were asked for.
     Values(Ask, Range<Address>, Vec<Value>),
     /// The term of this ballot has taken these writes from its queue.
-    Taken(Ballot, Vec<RequestId>),
+    /// The last had waited there for so long.
+    Taken(Ballot, Vec<RequestId>, Duration),
     /// The feed has been sent up to `end`. It travels behind it, so whatever has not come was lost.
     Fed {
         subscription: u64,
@@ -106,6 +107,10 @@ pub struct Heartbeat {
     pub low_on_space: bool,
     /// Its clients' writes are meeting a queue, so nodes that are catching up should be sent less.
     pub congested: bool,
+    /// Its clients' writes that wait for credit.
+    pub queued_writes: u32,
+    /// It is refusing some of them.
+    pub overloaded: bool,
     /// It is about to go away, and will neither campaign nor relay.
     pub retired: bool,
     /// It will submit nothing more to the term of this ballot, and awaits no outcome from it.

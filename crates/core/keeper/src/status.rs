@@ -52,7 +52,8 @@ pub struct Status {
     /// Whether it takes no more entries or values, for lack of space.
     #[serde(default)]
     pub awaits_room: bool,
-    /// Whether it leads, and has halved its rate so that a node can catch up.
+    pub flow: Flow,
+    /// Whether it leads, and has lowered its rate so that a node can catch up.
     pub slowing_writes: bool,
     /// Why a write sent here would not succeed just now.
     pub waiting_for: Option<String>,
@@ -179,4 +180,26 @@ impl fmt::Display for Offence {
             Self::IgnoredChallenges => "does not return a share that it acknowledged",
         })
     }
+}
+
+/// See `docs/flow-control.md`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Flow {
+    pub queued_writes: u32,
+    pub credit_bytes: u64,
+    pub overloaded: bool,
+    /// These two only if it leads.
+    pub budget_bytes: u64,
+    pub brake: Option<Brake>,
+}
+
+/// Why the leader takes fewer writes than it is offered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Brake {
+    /// Disks or links commit no faster.
+    Commits,
+    Space,
+    Cleaning,
+    Laggard,
 }

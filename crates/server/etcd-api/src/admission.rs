@@ -1,10 +1,9 @@
-//! [`Admission`] refuses, on arrival, the calls that a shard could only keep waiting.
+//! [`Admission`] refuses, on arrival, the reads that a shard could only keep waiting.
 //!
 //! It has room for so many calls at once. Slow answers take room away and prompt ones give it
 //! back, so a burst is queued whole, while lasting overload is cut down to what can be answered
 //! promptly. A connection may add a call only while it holds little beside the room that is left.
 //! Greedy connections therefore stop short of filling it, and modest ones still find a place.
-//! Once a queue further on has overflowed, the same rule holds for bytes as well as for calls.
 //!
 //! Many modest connections can fill it all the same. So while several clients have calls inside, each
 //! has an equal part of the room to itself, whatever the others hold. And while its own answers are
@@ -28,7 +27,7 @@ use crate::errors;
 /// Clients that wait for their answers slow down by themselves, and need no refusals. This is
 /// room for a thousand or so of them, however slow the shard is.
 const ROOM_MIN: f64 = 2048.0;
-/// About a second's work for a leader. With large calls, its queue is full before this.
+/// About a second's work for a keeper.
 const ROOM_MAX: f64 = 65_536.0;
 /// What one answer changes, so that a burst which fits takes only a quarter of its size away.
 const STEP: f64 = 0.25;
@@ -37,8 +36,6 @@ const ELBOW_ROOM: usize = 4;
 const ROOM_FOR_THE_MODEST: f64 = 128.0;
 /// With this many calls inside, a connection's next one waits for room. A dozen such fit in the least.
 const BULK_CALLS: usize = 128;
-/// Enough for two of the largest calls, with their elbow room.
-const BYTES_ROOM_MIN: usize = 16 << 20;
 
 pub struct Admission {
     /// By default 100 ms: twice what Larkspur allows at its peak.
@@ -49,10 +46,8 @@ pub struct Admission {
 struct Load {
     calls: usize,
     room: f64,
-    bytes: usize,
-    bytes_room: usize,
-    /// The calls and bytes of each client that has any inside.
-    by_client: HashMap<ClientId, (usize, usize)>,
+    /// The calls of each client that has any inside.
+    by_client: HashMap<ClientId, usize>,
     /// When the room opens fully again, unless there is another slow answer first.
     calm_at: Instant,
     /// The same, by each client's own answers. Only an authority can add a name.
@@ -77,7 +72,6 @@ pub struct ConnectionLoad {
 struct Admitted<'a> {
     admission: &'a Admission,
     connection: &'a ConnectionLoad,
-    bytes: usize,
     began: Instant,
     end: End,
 }
@@ -97,23 +91,15 @@ impl ConnectionLoad {
 }
 
 impl Load {
-    fn admits(&self, client: ClientId, claim: usize, bytes: usize) -> bool {
-        let fits = |(calls, held_bytes): (usize, usize), room: f64, bytes_room: usize| {
-            // The room stays small while an outage's last calls are answered, though it is nearly empty.
-            let has_bytes_to_spare = ELBOW_ROOM * (held_bytes + bytes) <= bytes_room;
-            calls + claim <= room as usize
-                && (has_bytes_to_spare || held_bytes + claim * bytes <= bytes_room)
-        };
-        if fits((self.calls, self.bytes), self.room, self.bytes_room) {
+    fn admits(&self, client: ClientId, claim: usize) -> bool {
+        if self.calls + claim <= self.room as usize {
             return true;
         }
         let Some(&own) = self.by_client.get(&client) else { return true };
         let (now, parts) = (Instant::now(), self.by_client.len());
         let is_calm = self.client_calm_at.get(&client).is_none_or(|&at| at < now);
-        match is_calm && now < self.calm_at {
-            true => fits(own, ROOM_MAX / parts as f64, usize::MAX),
-            false => fits(own, self.room / parts as f64, self.bytes_room / parts),
-        }
+        let room = if is_calm && now < self.calm_at { ROOM_MAX } else { self.room };
+        own + claim <= room as usize / parts
     }
 }
 
@@ -123,8 +109,6 @@ impl Admission {
         let load = Load {
             calls: 0,
             room: ROOM_MAX,
-            bytes: 0,
-            bytes_room: usize::MAX,
             by_client: HashMap::new(),
             calm_at: now,
             client_calm_at: HashMap::new(),
@@ -134,18 +118,15 @@ impl Admission {
         Self { prompt: request_timeout / 50, load: Mutex::new(load) }
     }
 
-    /// Runs `call`, whose request is `bytes` long, unless it is refused.
+    /// Runs `call`, unless it is refused.
     pub async fn pass<T>(
         &self,
         connection: &ConnectionLoad,
-        bytes: usize,
         call: impl Future<Output = Result<T, Status>>,
     ) -> Result<T, Status> {
-        let mut admitted = match self.enter(connection, bytes) {
+        let mut admitted = match self.enter(connection) {
             Some(admitted) => admitted,
-            None => {
-                Box::pin(self.wait_for_room(connection, bytes)).await.ok_or_else(errors::busy)?
-            }
+            None => Box::pin(self.wait_for_room(connection)).await.ok_or_else(errors::busy)?,
         };
         let outcome = call.await;
         let is_refused = outcome.as_ref().is_err_and(errors::is_busy);
@@ -153,14 +134,10 @@ impl Admission {
         outcome
     }
 
-    async fn wait_for_room<'a>(
-        &'a self,
-        connection: &'a ConnectionLoad,
-        bytes: usize,
-    ) -> Option<Admitted<'a>> {
+    async fn wait_for_room<'a>(&'a self, connection: &'a ConnectionLoad) -> Option<Admitted<'a>> {
         let _turn = connection.turn.lock().await;
         loop {
-            let admitted = self.enter(connection, bytes);
+            let admitted = self.enter(connection);
             if admitted.is_some() || connection.inside.load(Relaxed) < BULK_CALLS {
                 return admitted;
             }
@@ -168,24 +145,16 @@ impl Admission {
         }
     }
 
-    fn enter<'a>(&'a self, connection: &'a ConnectionLoad, bytes: usize) -> Option<Admitted<'a>> {
+    fn enter<'a>(&'a self, connection: &'a ConnectionLoad) -> Option<Admitted<'a>> {
         let claim = ELBOW_ROOM * (connection.inside.load(Relaxed) + 1);
         let mut load = self.load.lock();
-        if !load.admits(connection.client, claim, bytes) {
+        if !load.admits(connection.client, claim) {
             return None;
         }
         load.calls += 1;
-        load.bytes += bytes;
-        let own = load.by_client.entry(connection.client).or_default();
-        *own = (own.0 + 1, own.1 + bytes);
+        *load.by_client.entry(connection.client).or_default() += 1;
         connection.inside.fetch_add(1, Relaxed);
-        Some(Admitted {
-            admission: self,
-            connection,
-            bytes,
-            began: Instant::now(),
-            end: End::GivenUp,
-        })
+        Some(Admitted { admission: self, connection, began: Instant::now(), end: End::GivenUp })
     }
 }
 
@@ -204,9 +173,6 @@ impl Drop for Admitted<'_> {
         if now < load.draining_until {
             took = Duration::ZERO;
         }
-        if is_refused {
-            load.bytes_room = load.bytes_room.min(load.bytes).max(BYTES_ROOM_MIN);
-        }
         // The queue is already so long that there is no time to close the room step by step.
         if is_refused || self.end == End::Answered && took > prompt * 5 {
             load.room = load.room.min(load.calls as f64 + ROOM_FOR_THE_MODEST);
@@ -216,15 +182,14 @@ impl Drop for Admitted<'_> {
             load.calm_at = now + prompt * 10;
             load.client_calm_at.insert(self.connection.client, now + prompt * 10);
         } else if now > load.calm_at {
-            (load.room, load.bytes_room) = (ROOM_MAX, usize::MAX);
+            load.room = ROOM_MAX;
         } else {
             load.room = (load.room + STEP).min(ROOM_MAX);
         }
         load.calls -= 1;
-        load.bytes -= self.bytes;
         let own = load.by_client.get_mut(&self.connection.client).expect("this call is inside");
-        *own = (own.0 - 1, own.1 - self.bytes);
-        if own.0 == 0 {
+        *own -= 1;
+        if *own == 0 {
             load.by_client.remove(&self.connection.client);
         }
         self.connection.inside.fetch_sub(1, Relaxed);
@@ -245,7 +210,7 @@ mod tests {
     /// Each connection in turn adds calls, until all are refused.
     fn flood<'a>(admission: &'a Admission, connections: &'a [ConnectionLoad]) -> Vec<Admitted<'a>> {
         let turns = connections.iter().cycle().take(2 * ROOM_MAX as usize);
-        turns.filter_map(|connection| admission.enter(connection, 100)).collect()
+        turns.filter_map(|connection| admission.enter(connection)).collect()
     }
 
     async fn answer(admission: &Admission, latency: Duration) {
@@ -253,7 +218,7 @@ mod tests {
             tokio::time::advance(latency).await;
             Ok(())
         };
-        admission.pass(&ConnectionLoad::default(), 100, call).await.unwrap();
+        admission.pass(&ConnectionLoad::default(), call).await.unwrap();
     }
 
     #[tokio::test(start_paused = true)]
@@ -272,7 +237,7 @@ mod tests {
     #[tokio::test]
     async fn a_full_queue_further_on_closes_the_room_at_once() {
         let (admission, clients) = (Admission::new(TIMEOUT), connections(100));
-        let refused = admission.pass(&clients[0], 100, async { Err::<(), _>(errors::busy()) });
+        let refused = admission.pass(&clients[0], async { Err::<(), _>(errors::busy()) });
         assert!(refused.await.is_err());
         assert!(flood(&admission, &clients).len() < 2_048);
     }
@@ -281,17 +246,16 @@ mod tests {
     async fn a_very_late_answer_stops_the_greedy_at_once_and_only_them() {
         let (admission, greedy) = (Admission::new(TIMEOUT), connections(100));
         let turns = greedy.iter().cycle().take(10_000);
-        let _held: Vec<_> =
-            turns.map(|connection| admission.enter(connection, 100).unwrap()).collect();
+        let _held: Vec<_> = turns.map(|connection| admission.enter(connection).unwrap()).collect();
         let meanwhile = async {
             answer(&admission, admission.prompt * 3).await;
             answer(&admission, admission.prompt * 3).await;
             Ok(())
         };
         tokio::time::advance(TIMEOUT).await;
-        admission.pass(&ConnectionLoad::default(), 100, meanwhile).await.unwrap();
-        assert!(greedy.iter().all(|connection| admission.enter(connection, 100).is_none()));
-        assert!(admission.enter(&ConnectionLoad::default(), 100).is_some());
+        admission.pass(&ConnectionLoad::default(), meanwhile).await.unwrap();
+        assert!(greedy.iter().all(|connection| admission.enter(connection).is_none()));
+        assert!(admission.enter(&ConnectionLoad::default()).is_some());
     }
 
     #[tokio::test(start_paused = true)]
@@ -308,52 +272,29 @@ mod tests {
         assert!(flood(&admission, &clients).len() < 2_048);
     }
 
-    #[tokio::test]
-    async fn large_calls_that_overflowed_a_queue_leave_room_for_small_ones() {
-        let (admission, greedy, modest) =
-            (Admission::new(TIMEOUT), connections(60), ConnectionLoad::default());
-        let mut held: Vec<_> =
-            greedy.iter().map(|connection| admission.enter(connection, 1 << 20)).collect();
-        let refused = admission.pass(&greedy[0], 1 << 20, async { Err::<(), _>(errors::busy()) });
-        assert!(refused.await.is_err());
-        held.truncate(58);
-        assert!(greedy.iter().all(|connection| admission.enter(connection, 1 << 20).is_none()));
-        assert!(admission.enter(&modest, 8 << 10).is_some());
-    }
-
-    #[tokio::test]
-    async fn a_large_call_is_not_refused_once_the_queue_has_drained() {
-        let (admission, connection) = (Admission::new(TIMEOUT), ConnectionLoad::default());
-        let refused = admission.pass(&connection, 100, async { Err::<(), _>(errors::busy()) });
-        assert!(refused.await.is_err());
-        let _held: Vec<_> =
-            (0..20).map(|_| admission.enter(&connection, 8 << 10).unwrap()).collect();
-        assert!(admission.enter(&connection, 1 << 20).is_some());
-    }
-
     #[tokio::test(start_paused = true)]
-    async fn an_import_on_four_connections_is_never_refused_however_slow_its_answers() {
-        let (admission, importers) = (Admission::new(TIMEOUT), connections(4));
+    async fn an_export_on_four_connections_is_never_refused_however_slow_its_answers() {
+        let (admission, exporters) = (Admission::new(TIMEOUT), connections(4));
         let worker = async |connection| {
             for _ in 0..3 {
                 let call = async {
                     tokio::time::sleep(admission.prompt * 6).await;
                     Ok(())
                 };
-                admission.pass(connection, 100, call).await.unwrap();
+                admission.pass(connection, call).await.unwrap();
             }
         };
-        futures_util::future::join_all(importers.iter().cycle().take(8192).map(worker)).await;
+        futures_util::future::join_all(exporters.iter().cycle().take(8192).map(worker)).await;
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_client_on_many_connections_leaves_another_its_part() {
         let (admission, rogue) = (Admission::new(TIMEOUT), connections(3000));
-        let refused = admission.pass(&rogue[0], 100, async { Err::<(), _>(errors::busy()) });
+        let refused = admission.pass(&rogue[0], async { Err::<(), _>(errors::busy()) });
         assert!(refused.await.is_err());
         let _held = flood(&admission, &rogue);
         let other = Vec::from_iter((0..300).map(|_| ConnectionLoad::of(ClientId(1))));
-        let refused = admission.pass(&other[0], 100, async { Err::<(), _>(errors::busy()) });
+        let refused = admission.pass(&other[0], async { Err::<(), _>(errors::busy()) });
         assert!(refused.await.is_err());
         assert!((1_000..1_024).contains(&flood(&admission, &other).len()));
     }
@@ -361,12 +302,10 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_client_whose_answers_are_prompt_does_not_pay_for_anothers_refusals() {
         let (admission, rogue) = (Admission::new(TIMEOUT), connections(3000));
-        let refused = admission.pass(&rogue[0], 100, async { Err::<(), _>(errors::busy()) });
+        let refused = admission.pass(&rogue[0], async { Err::<(), _>(errors::busy()) });
         assert!(refused.await.is_err());
         let _held = flood(&admission, &rogue);
         let other = Vec::from_iter((0..300).map(|_| ConnectionLoad::of(ClientId(1))));
-        let large = Vec::from_iter((0..8).map(|_| admission.enter(&other[0], 1 << 20)));
-        assert!(large.iter().all(Option::is_some));
         assert!(flood(&admission, &other).len() > 30_000);
     }
 
@@ -375,9 +314,9 @@ mod tests {
         let (admission, greedy, modest) =
             (Admission::new(TIMEOUT), connections(100), connections(100));
         let _held = flood(&admission, &greedy);
-        assert!(greedy.iter().all(|connection| admission.enter(connection, 100).is_none()));
+        assert!(greedy.iter().all(|connection| admission.enter(connection).is_none()));
         let admitted: Vec<_> =
-            modest.iter().filter_map(|connection| admission.enter(connection, 100)).collect();
+            modest.iter().filter_map(|connection| admission.enter(connection)).collect();
         assert_eq!(admitted.len(), modest.len());
     }
 }

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use etcd_proto::RangeRequest;
-use keeper::Refusal;
 use keeper_server::await_configuration;
 use keeper_server::{Command, Outdated};
 use paxos::ShardId;
@@ -71,22 +70,17 @@ impl Api {
         terms: Terms<'_>,
         meter: &mut meters::Request,
     ) -> Outcome<Answer> {
-        let bytes = request.encoded_len();
         match self.shard_of(&request) {
             Ok(shard) if request.is_read_only() => {
                 meter.route(shard.0, meters::Kind::Read);
                 // Pinned here, or admission's future would hold a second copy of it.
                 let read = pin!(self.read(shard, request, quota));
-                self.quota.reads[usize::from(shard.0)].pass(&quota.load, bytes, read).await
+                self.quota.reads[usize::from(shard.0)].pass(&quota.load, read).await
             }
             Ok(shard) => {
                 meter.route(shard.0, meters::Kind::Write);
                 let has_begun = AtomicBool::new(false);
                 let write = pin!(self.write(shard, request, permit, quota, terms, &has_begun));
-                let index = usize::from(shard.0);
-                let write = pin!(self.quota.writes[index].pass(&quota.load, bytes, write));
-                let write = pin!(self.quota.bulk[index].pass(&quota.free_place, bytes, write));
-                let write = pin!(quota.slow_starts[index].pass(bytes, write));
                 self.closing.unless_late(write, || has_begun.load(Relaxed)).await.inspect_err(
                     |error| {
                         if errors::is_busy(error) {
@@ -125,26 +119,19 @@ impl Api {
         }
         let mut surveys = 0;
         loop {
-            let command = Command::new(quota.client, permit.version, |body| {
-                terms.id.inspect(|id| id.encode(body));
-                records::guard(&is_unmarked, body);
-                // It is seldom needed again, and so is not kept in memory twice.
-                request.seal_within(limit, self.sealing, &mut rand::rng(), body);
-            });
-            let written = loop {
-                let written = self.host.execute(shard, &command).await;
-                let slow_start = &quota.slow_starts[usize::from(shard.0)];
-                if matches!(written, Err(Refusal::Busy))
-                    && let Some(pause) =
-                        slow_start.retry(command.body().len(), terms.deadline).map(Box::pin)
-                {
-                    has_begun.store(false, Relaxed);
-                    pause.await;
-                    has_begun.store(true, Relaxed);
-                } else {
-                    break written.map_err(errors::refused)?;
-                }
-            };
+            let command =
+                Command::on_connection(quota.number, quota.client, permit.version, |body| {
+                    terms.id.inspect(|id| id.encode(body));
+                    records::guard(&is_unmarked, body);
+                    // It is seldom needed again, and so is not kept in memory twice.
+                    request.seal_within(limit, self.sealing, &mut rand::rng(), body);
+                });
+            let (bytes, execute) = (command.body().len(), || self.host.execute(shard, &command));
+            let written = quota
+                .importer
+                .offer(bytes, terms.deadline, has_begun, execute)
+                .await
+                .map_err(errors::refused)?;
             let to_mark = written.as_ref().ok().and_then(|reply| records::puts_to_mark(reply));
             let outcome = match written {
                 Ok(_) if to_mark.is_some() => None,

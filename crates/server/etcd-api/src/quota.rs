@@ -19,10 +19,9 @@ use tonic::Status;
 
 use crate::admission::{Admission, ConnectionLoad};
 use crate::answer::LONG_READ;
-use crate::bulk::{BulkWindow, FreePlace};
 use crate::errors;
+use crate::importer::Importer;
 use crate::pool::{Grant, Pool, Room};
-use crate::slow_start::SlowStart;
 
 const MIB: usize = 1 << 20;
 
@@ -91,9 +90,7 @@ pub struct KeeperQuota {
     requests: Pool,
     operations: Pool,
     /// By shard, so that one that is stuck does not close the door on the others.
-    pub writes: Vec<Admission>,
     pub reads: Vec<Admission>,
-    pub bulk: Vec<BulkWindow>,
     watches: Pool,
     pub pages: Pool,
     small_pages: Pool,
@@ -122,9 +119,9 @@ pub struct ConnectionQuota {
     requests: Room,
     operations: Room,
     pub load: ConnectionLoad,
-    pub free_place: FreePlace,
-    /// By shard, so that one that is stuck holds up no other's writes.
-    pub slow_starts: Vec<SlowStart>,
+    /// Tells it from the other connections of its client.
+    pub number: u32,
+    pub importer: Importer,
     watches: Room,
     first_watch_call: Room,
     pub pages: Room,
@@ -155,17 +152,13 @@ pub fn client_id(name: &str, is_admitted: bool) -> ClientId {
 
 impl KeeperQuota {
     pub fn new(shards: usize, request_timeout: Duration) -> Self {
-        let admission = |_| Admission::new(request_timeout);
-        let for_each_shard = || (0..shards).map(admission).collect();
         Self {
             calls: Pool::new(CLIENT_CALL_BYTES),
             tables: Pool::new(CLIENT_TABLE_BYTES),
             waiting: Pool::new(CLIENT_WAITING_BYTES),
             requests: Pool::new(CLIENT_REQUEST_BYTES),
             operations: Pool::new(CLIENT_OPERATIONS),
-            writes: for_each_shard(),
-            reads: for_each_shard(),
-            bulk: (0..shards).map(|_| BulkWindow::new()).collect(),
+            reads: (0..shards).map(|_| Admission::new(request_timeout)).collect(),
             watches: Pool::new(CLIENT_WATCH_BYTES),
             pages: Pool::new(CLIENT_RESPONSE_BYTES - CLIENT_SMALL_PAGE_BYTES),
             small_pages: Pool::new(CLIENT_SMALL_PAGE_BYTES),
@@ -198,8 +191,8 @@ impl ConnectionQuota {
             requests: keeper.requests.room_up_to(client, CONNECTION_REQUEST_BYTES),
             operations: keeper.operations.room(client),
             load: ConnectionLoad::of(client),
-            free_place: FreePlace::of(client),
-            slow_starts: keeper.bulk.iter().map(|_| SlowStart::default()).collect(),
+            number: rand::random(),
+            importer: Importer::default(),
             watches: keeper.watches.room_up_to(client, CONNECTION_WATCH_BYTES),
             first_watch_call: Pool::new(1).room(client),
             pages: responses(&keeper.pages),

@@ -1,7 +1,7 @@
 //! [`Configured`] keeps the configuration in a shard's log, around the embedder's state machine.
 //!
 //! ```text
-//! command:  kind | the version that it was checked under | its client | body
+//! command:  kind | the version that it was checked under | its client | its connection | body
 //! reply:    DONE | the reply          or          OUTDATED | the shard's version
 //! ```
 //!
@@ -19,7 +19,7 @@ use crate::admin::Issued;
 /// For a command that no change of rights can forbid.
 pub(crate) const ANY_VERSION: u64 = u64::MAX;
 
-const HEADER_BYTES: usize = 17;
+const HEADER_BYTES: usize = 21;
 
 /// For the embedder's machine.
 const EXECUTE: u8 = 0;
@@ -50,7 +50,18 @@ pub struct Command(pub(crate) Bytes);
 impl Command {
     /// `append` adds the body. The client's rights were checked under this version of the configuration.
     pub fn new(client: ClientId, checked_under: u64, append: impl FnOnce(&mut Vec<u8>)) -> Self {
+        Self::on_connection(0, client, checked_under, append)
+    }
+
+    /// The connections of one client take turns, if they have different numbers.
+    pub fn on_connection(
+        connection: u32,
+        client: ClientId,
+        checked_under: u64,
+        append: impl FnOnce(&mut Vec<u8>),
+    ) -> Self {
         let mut command = header(EXECUTE, checked_under, client).to_vec();
+        command[17..].copy_from_slice(&connection.to_be_bytes());
         append(&mut command);
         Self(command.into())
     }
@@ -119,8 +130,8 @@ pub fn configuration(row: &[u8]) -> Configuration {
 
 impl<M: StateMachine> StateMachine for Configured<M> {
     fn execute(&self, mut command: Bytes, transaction: &mut Transaction) -> Result<Bytes> {
-        let (kind, checked_under, _client) =
-            (command.get_u8(), command.get_u64(), command.get_u64());
+        let (kind, checked_under, _client, _connection) =
+            (command.get_u8(), command.get_u64(), command.get_u64(), command.get_u32());
         let version = transaction.configuration_version();
         if let Some(later) = version.filter(|&version| version > checked_under) {
             return Ok(reply(OUTDATED, &later.to_be_bytes()));
@@ -158,6 +169,10 @@ impl<M: StateMachine> StateMachine for Configured<M> {
                 Ok(reply(DONE, &[]))
             }
         }
+    }
+
+    fn connection_of(&self, command: &[u8]) -> u32 {
+        (&command[17..]).get_u32()
     }
 
     fn client_of(&self, command: &[u8]) -> ClientId {
@@ -203,7 +218,7 @@ fn encode(kind: u8, checked_under: u64, body: &[u8]) -> Bytes {
 fn header(kind: u8, checked_under: u64, client: ClientId) -> [u8; HEADER_BYTES] {
     let mut header = [kind; HEADER_BYTES];
     header[1..9].copy_from_slice(&checked_under.to_be_bytes());
-    header[9..].copy_from_slice(&client.0.to_be_bytes());
+    header[9..17].copy_from_slice(&client.0.to_be_bytes());
     header
 }
 

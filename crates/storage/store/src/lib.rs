@@ -122,6 +122,11 @@ pub trait StateMachine: Send + Sync + 'static {
         ClientId::default()
     }
 
+    /// Commands of one client take turns by this number.
+    fn connection_of(&self, _command: &[u8]) -> u32 {
+        0
+    }
+
     /// Is shown commands before they are executed, to [prefetch](Transaction::prefetch) what they
     /// will read. It is called beside `execute`, with a transaction that lacks the latest writes.
     fn prepare(&self, _commands: &[Bytes], _tx: &mut Transaction) -> Result<()> {

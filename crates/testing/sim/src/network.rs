@@ -439,7 +439,7 @@ fn describe_message(message: &Message, f: &mut fmt::Formatter<'_>) -> fmt::Resul
         Message::Values(_, range, values) => {
             write!(f, "{} values of {}..{}", values.len(), range.start, range.end)
         }
-        Message::Taken(_, writes) => write!(f, "has taken {} writes", writes.len()),
+        Message::Taken(_, writes, _) => write!(f, "has taken {} writes", writes.len()),
         Message::Reconnected => write!(f, "reconnected"),
         Message::TakeOver(ballot) => write!(f, "take over from {ballot}"),
         Message::Append(Append { ballot, committed, first, entries, .. }) => {

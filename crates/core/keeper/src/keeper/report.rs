@@ -7,7 +7,7 @@ use paxos::{AcceptorId, Slot};
 
 use super::parts::Keeper;
 use crate::messages::MESSAGE_BYTES;
-use crate::status::{AcceptorState, Lag, State, Status, Trouble};
+use crate::status::{AcceptorState, Flow, Lag, State, Status, Trouble};
 use crate::term::Term;
 
 impl Keeper {
@@ -27,6 +27,7 @@ impl Keeper {
         };
         let is_far_behind = !self.progress.is_keeping_up()
             && self.progress.lag().slots > self.settings.tuning.window_slots as u64;
+        let (budget_bytes, brake) = self.term.as_ref().map_or((0, None), |it| it.budget(now));
         Status {
             state,
             membership: self.members.membership().clone(),
@@ -56,6 +57,7 @@ impl Keeper {
             disk_bytes: self.log.reader().bytes_on_disk(),
             low_on_space: self.is_low_on_space(),
             awaits_room: !self.log.has_space_for(MESSAGE_BYTES),
+            flow: Flow { budget_bytes: budget_bytes as u64, brake, ..self.writes.flow() },
             slowing_writes: self.term.as_ref().is_some_and(Term::is_slowing_writes),
             waiting_for: self.waiting_for(now).map(|awaited| self.with_cause(awaited)),
             refusing: self.refusing(now),

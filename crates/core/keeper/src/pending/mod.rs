@@ -3,8 +3,6 @@
 mod congestion;
 mod reads;
 mod refusals;
-mod submissions;
-mod unsent;
 mod writes;
 
 pub(crate) use reads::Reads;

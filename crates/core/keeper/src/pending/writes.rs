@@ -14,36 +14,29 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use config::Tuning;
 use dealing::Entry;
 use paxos::{Ballot, DealingId, KeeperId, Slot};
 
 use super::congestion::Congestion;
-use super::submissions::Submissions;
-use super::unsent::{Unsent, Waiting};
-use crate::held_bytes::HeldBytes;
+use crate::flow::{Credit, HeldBytes, Overload, Queue, Ticket, Waiting};
 use crate::log::Log;
 use crate::messages::{MESSAGE_BYTES, Message, Outcome, Refusal, RequestId, Write, fill};
 use crate::outbox::{Outbox, Output};
 use crate::settings::Settings;
-use crate::timed_window::BYTES_MIN;
+use crate::status::Flow;
 
 /// How many times what a leader holds may wait for one. By default that is 512 MiB, or a second
 /// and a half of Larkspur's peak.
 const BACKLOG_FACTOR: usize = 4;
-/// A backlog goes out as answers come in, in a window of this part of what a leader holds. So the
-/// backlogs of two keepers cannot overflow its queue.
-const BACKLOG_WINDOW_DIVISOR: usize = 4;
 
 /// Request ids rise with time, so both maps are in order of deadline.
-#[derive(Default)]
 pub(crate) struct Writes {
     /// See [`Write::origin`].
     origin: u64,
-    unsent: Unsent,
+    unsent: Queue,
     sent: BTreeMap<RequestId, Sent>,
     bytes: HeldBytes,
-    /// Some are still unsent that had to wait for a leader.
-    has_backlog: bool,
     latest: Recipient,
     /// The highest ballot whose term is known to take no more.
     ended: Ballot,
@@ -58,19 +51,19 @@ pub(crate) struct Writes {
 struct Sent {
     waiting: Waiting,
     to: Ballot,
-    /// It has left the leader's queue.
-    is_taken: bool,
+    /// Until it has left the leader's queue.
+    ticket: Option<Ticket>,
     /// It has a receipt without a reply, or may have one in a slot that this keeper skipped.
     may_be_applied: bool,
 }
 
 /// The term that writes go to.
-#[derive(Default)]
 struct Recipient {
     ballot: Ballot,
     keeper: KeeperId,
     unanswered_bytes: usize,
-    submissions: Submissions,
+    credit: Credit,
+    overload: Overload,
     /// When it last could not be sent any, or became the recipient.
     absent_at: Duration,
     /// It has refused a write for lack of time or room since the last poll.
@@ -79,9 +72,34 @@ struct Recipient {
     losses: Option<(RequestId, Duration)>,
 }
 
+impl Recipient {
+    fn new(ballot: Ballot, tuning: &Tuning, now: Duration) -> Self {
+        Self {
+            ballot,
+            keeper: KeeperId::default(),
+            unanswered_bytes: 0,
+            credit: Credit::new(tuning),
+            overload: Overload::default(),
+            absent_at: now,
+            was_busy: false,
+            losses: None,
+        }
+    }
+}
+
 impl Writes {
-    pub fn new(origin: u64) -> Self {
-        Self { origin, ..Self::default() }
+    pub fn new(origin: u64, tuning: &Tuning) -> Self {
+        Self {
+            origin,
+            unsent: Queue::default(),
+            sent: BTreeMap::new(),
+            bytes: HeldBytes::default(),
+            latest: Recipient::new(Ballot::default(), tuning, Duration::ZERO),
+            ended: Ballot::default(),
+            unlinked: BTreeSet::new(),
+            read_to: Slot::default(),
+            congestion: Congestion::default(),
+        }
     }
 
     pub fn arrive(
@@ -92,39 +110,33 @@ impl Writes {
         now: Duration,
         out: &mut Outbox,
     ) {
-        // While a leader takes them, any more could only wait to be refused.
-        let factor = if self.has_backlog { BACKLOG_FACTOR } else { 1 };
-        let client = settings.machine.client_of(&command);
-        if self.bytes.is_full_for(client, leaders_capacity(settings).saturating_mul(factor)) {
-            return out.push(Output::Wrote(request_id, Err(Refusal::Busy)));
-        }
-        // A burst may wait whole. Once that has proved in vain, only what will soon be sent may.
-        let (submissions, tuning) = (&mut self.latest.submissions, &settings.tuning);
-        let is_overfull = command.len() > BYTES_MIN && submissions.is_overfull_for(client, tuning);
-        if submissions.is_overloaded()
-            && now > self.latest.absent_at + tuning.request_timeout / 4
-            && (is_overfull || self.unsent.is_full_for(client, submissions.window_bytes()))
+        let Settings { machine, tuning, .. } = settings;
+        let (client, connection) = (machine.client_of(&command), machine.connection_of(&command));
+        let Recipient { credit, overload, .. } = &mut self.latest;
+        let bytes_max = (tuning.queue_bytes + tuning.window_bytes).saturating_mul(BACKLOG_FACTOR);
+        if self.bytes.is_full_for(client, bytes_max)
+            || overload.is_present()
+                && self.unsent.has_its_share(client, connection, credit.bytes())
         {
-            // A burst fills the window even of an idle leader. Only a queue that stands is a sign
-            // of overload, and a window's worth stands for twice this long.
-            let has_stood = |it: &Waiting| it.arrived_at + tuning.request_timeout / 32 < now;
-            if is_overfull || self.unsent.oldest().is_some_and(has_stood) {
-                submissions.renew_overload(tuning, now);
-            }
+            overload.note_refusal(tuning, now);
             return out.push(Output::Wrote(request_id, Err(Refusal::Busy)));
         }
         let write = Write { origin: self.origin, request_id, is_resent: false, command };
         self.bytes.add(client, write.weight());
         let deadline = now + settings.tuning.request_timeout;
-        self.unsent.insert(Waiting { write, client, arrived_at: now, deadline });
+        self.unsent.insert(Waiting { write, client, connection, arrived_at: now, deadline });
     }
 
-    pub fn handle_taken(&mut self, by: Ballot, request_id: RequestId) {
-        if let Some(sent) = self.sent.get_mut(&request_id)
-            && (sent.to, self.latest.ballot) == (by, by)
-            && !std::mem::replace(&mut sent.is_taken, true)
-        {
-            self.latest.submissions.remove(sent.waiting.client, sent.waiting.write.weight(), true);
+    pub fn handle_taken(
+        &mut self,
+        by: Ballot,
+        request_ids: &[RequestId],
+        queued: Duration,
+        now: Duration,
+    ) {
+        if by == self.latest.ballot {
+            let ticket = |id| self.sent.get_mut(id).filter(|it| it.to == by)?.ticket.take();
+            self.latest.credit.handle_taken(request_ids.iter().filter_map(ticket), queued, now);
         }
     }
 
@@ -140,11 +152,7 @@ impl Writes {
         if self.sent.get(&request_id).is_none_or(|sent| sent.to != from) {
             return;
         }
-        match outcome {
-            Outcome::Done(_) => self.handle_taken(from, request_id),
-            Outcome::Refused(Refusal::Busy) => self.latest.was_busy = true,
-            Outcome::Refused(_) | Outcome::Returned => {}
-        }
+        self.latest.was_busy |= matches!(outcome, Outcome::Refused(Refusal::Busy));
         let waiting = self.take_sent(request_id);
         match outcome {
             Outcome::Done(reply) => {
@@ -175,6 +183,16 @@ impl Writes {
         }
     }
 
+    /// All but the leader's part.
+    pub fn flow(&self) -> Flow {
+        Flow {
+            queued_writes: self.unsent.len() as u32,
+            credit_bytes: self.latest.credit.bytes() as u64,
+            overloaded: self.latest.overload.is_present(),
+            ..Flow::default()
+        }
+    }
+
     pub fn are_congested(&self, now: Duration) -> bool {
         self.congestion.is_present(now)
     }
@@ -202,7 +220,7 @@ impl Writes {
         let mut is_present = false;
         if let Some((keeper, ballot)) = leader.filter(|&(_, ballot)| ballot > self.ended) {
             if ballot > self.latest.ballot {
-                self.latest = Recipient { ballot, absent_at: now, ..Recipient::default() };
+                self.latest = Recipient::new(ballot, &settings.tuning, now);
                 self.review(None, out);
             }
             if ballot == self.latest.ballot {
@@ -210,12 +228,12 @@ impl Writes {
                 is_present = !self.unlinked.contains(&keeper);
             }
         }
-        self.latest.submissions.fade(&settings.tuning, now);
+        self.latest.credit.fade(now);
         if is_present {
-            self.send(settings, out);
-            self.refuse_excess(settings, now, out);
+            self.send(now, out);
+            self.refuse_excess(&settings.tuning, now, out);
         } else {
-            self.latest.absent_at = now;
+            (self.latest.absent_at, self.latest.overload) = (now, Overload::default());
         }
         self.write_off_losses(leader.map(|(_, ballot)| ballot), settings, now, out);
         self.refuse_unsent_due(now, Refusal::NoLeader, out);
@@ -224,7 +242,6 @@ impl Writes {
         {
             self.give_up(id, out);
         }
-        self.has_backlog = self.unsent.len() > 0 && (self.has_backlog || !is_present);
     }
 
     /// When the oldest write that waits will be given up on.
@@ -314,25 +331,18 @@ impl Writes {
         }
     }
 
-    /// Oldest first, but a client that has filled its part of the window holds up no other.
-    fn send(&mut self, settings: &Settings, out: &mut Outbox) {
-        let window = match self.has_backlog {
-            true => leaders_capacity(settings).div_ceil(BACKLOG_WINDOW_DIVISOR),
-            false => usize::MAX,
-        };
-        let Recipient { ballot, keeper, unanswered_bytes, submissions, .. } = &mut self.latest;
-        let (mut next, mut writes) = (self.unsent.oldest_of_each(), Vec::new());
-        while *unanswered_bytes < window
-            && let Some((id, client)) = next.pop_first()
-        {
-            if submissions.has_room_for(client) {
-                let waiting = self.unsent.remove(id);
-                next.extend(self.unsent.oldest_of(client));
+    /// Oldest first, but a client that has spent its part of the credit holds up no other.
+    fn send(&mut self, now: Duration, out: &mut Outbox) {
+        let Recipient { ballot, keeper, unanswered_bytes, credit, .. } = &mut self.latest;
+        let (mut next, mut writes) = (self.unsent.next_of_each(), Vec::new());
+        while let Some((id, client)) = next.pop_first() {
+            if credit.has_room_for(client) {
+                let waiting = self.unsent.serve(id);
+                next.extend(self.unsent.next_of(client));
                 *unanswered_bytes += waiting.write.weight();
-                submissions.add(client, waiting.write.weight());
+                let ticket = Some(credit.spend(client, waiting.write.weight(), now));
                 writes.push(waiting.write.clone());
-                let sent = Sent { waiting, to: *ballot, is_taken: false, may_be_applied: false };
-                self.sent.insert(id, sent);
+                self.sent.insert(id, Sent { waiting, to: *ballot, ticket, may_be_applied: false });
             }
         }
         while !writes.is_empty() {
@@ -344,14 +354,21 @@ impl Writes {
 
     /// What does not drain is refused while the answer can still be "not done", and the rest has
     /// time to commit. The backlog of an election gets longer.
-    fn refuse_excess(&mut self, settings: &Settings, now: Duration, out: &mut Outbox) {
-        let (timeout, unsent_before) = (settings.tuning.request_timeout, self.unsent.len());
+    fn refuse_excess(&mut self, tuning: &Tuning, now: Duration, out: &mut Outbox) {
+        let (timeout, unsent_before) = (tuning.request_timeout, self.unsent.len());
+        self.latest.overload.observe(self.latest.credit.is_spent(), tuning, now);
         if now - self.latest.absent_at < timeout / 4 {
             return self.refuse_unsent_due(now + timeout / 2, Refusal::Busy, out);
         }
         self.refuse_unsent_due(now + timeout * 3 / 4, Refusal::Busy, out);
+        while self.latest.overload.is_present()
+            && let Some(excess) =
+                self.unsent.take_excess(now - timeout / 32, self.latest.credit.bytes())
+        {
+            self.answer(excess, Err(Refusal::Busy), out);
+        }
         if std::mem::take(&mut self.latest.was_busy) || self.unsent.len() < unsent_before {
-            self.latest.submissions.note_overload(&settings.tuning, now);
+            self.latest.overload.note_refusal(tuning, now);
         }
     }
 
@@ -388,13 +405,11 @@ impl Writes {
     }
 
     fn take_sent(&mut self, id: RequestId) -> Waiting {
-        let Sent { waiting, to, is_taken, .. } =
+        let Sent { waiting, to, ticket, .. } =
             self.sent.remove(&id).expect("the caller has looked");
         if to == self.latest.ballot {
             self.latest.unanswered_bytes -= waiting.write.weight();
-            if !is_taken {
-                self.latest.submissions.remove(waiting.client, waiting.write.weight(), false);
-            }
+            ticket.into_iter().for_each(|it| self.latest.credit.refund(it));
         }
         waiting
     }
@@ -403,8 +418,4 @@ impl Writes {
         self.bytes.remove(waiting.client, waiting.write.weight());
         out.push(Output::Wrote(waiting.write.request_id, result));
     }
-}
-
-fn leaders_capacity(settings: &Settings) -> usize {
-    settings.tuning.queue_bytes + settings.tuning.window_bytes
 }

@@ -20,10 +20,10 @@ use std::time::Duration;
 use paxos::{Ballot, Chain, Inflights, KeeperId, Leader, Membership, Slot};
 
 use super::context::Context;
+use crate::flow::WINDOW_BYTES_MIN;
 use crate::log::weight;
 use crate::messages::{Append, Appended, Message, Position};
 use crate::ranking::{Limits, Resource, is_far_slower};
-use crate::timed_window::BYTES_MIN;
 
 pub(super) struct Backups {
     standbys: Vec<Standby>,
@@ -295,7 +295,7 @@ impl OwnLink {
     /// The shares of these slots are leaving.
     fn time(&mut self, mut slots: Range<Slot>, cx: &Context) {
         while self.timed.is_none() && slots.start < slots.end {
-            let is_large = |entry| weight(entry) > BYTES_MIN;
+            let is_large = |entry| weight(entry) > WINDOW_BYTES_MIN;
             if cx.log.uncommitted_at(slots.start).is_some_and(is_large) {
                 self.timed = Some((slots.start, cx.now));
             }

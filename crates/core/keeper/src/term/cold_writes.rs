@@ -108,7 +108,7 @@ impl ColdWrites {
     }
 
     pub fn take_expired(&mut self, now: Duration) -> Vec<Queued> {
-        self.take(|queue| queue.take_expired(now), |queue| queue.take_expired(now))
+        self.take(|queue| queue.take_expired(now), |queue| queue.take_expired(|_| now))
     }
 
     pub fn take_all(&mut self) -> Vec<Queued> {

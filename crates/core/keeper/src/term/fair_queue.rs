@@ -90,8 +90,11 @@ impl FairQueue {
         self.ahead.retain(|_, time| *time > clock);
     }
 
-    pub fn take_expired(&mut self, now: Duration) -> Vec<Queued> {
-        let expired = Vec::from_iter(self.queues.values_mut().flat_map(|it| it.take_expired(now)));
+    /// `due_by` is given the bytes that a client has here, and says which of its deadlines count as past.
+    pub fn take_expired(&mut self, due_by: impl Fn(usize) -> Duration) -> Vec<Queued> {
+        let expired = Vec::from_iter(
+            self.queues.values_mut().flat_map(|it| it.take_expired(due_by(it.bytes()))),
+        );
         self.queues.retain(|_, queue| !queue.is_empty());
         expired
     }
@@ -133,6 +136,7 @@ mod tests {
                     command: Bytes::new(),
                 },
                 client_id: ClientId(client),
+                arrived_at: Duration::ZERO,
                 deadline: Duration::ZERO,
                 stage: Stage::Untried,
             });

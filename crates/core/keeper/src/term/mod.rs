@@ -20,9 +20,7 @@ mod replies;
 mod runs;
 mod shortage;
 mod taken;
-mod throttle;
 mod value_rebuilder;
-mod window;
 mod write_queue;
 
 use std::time::{Duration, SystemTime};
@@ -36,12 +34,13 @@ use paxos::{
 };
 use store::Proposal;
 
+use crate::flow::Node;
 use crate::job::{Run, TermResult};
 use crate::log::Log;
 use crate::messages::{Appended, Ask, Lead, Position, Write};
 use crate::outbox::Output;
 use crate::settings::Settings;
-use crate::status::{AcceptorStatus, Offence};
+use crate::status::{AcceptorStatus, Brake, Offence};
 use auditor::Auditor;
 use backup::Backups;
 pub(crate) use context::Context;
@@ -53,7 +52,6 @@ use rebuilder::Rebuilder;
 use releases::Releases;
 use replicator::{NewShares, Replicator};
 pub(crate) use replies::hand_back;
-use throttle::Node;
 use value_rebuilder::ValueRebuilder;
 
 pub(crate) struct Term {
@@ -177,7 +175,15 @@ impl Term {
     }
 
     pub fn is_window_full(&self, now: Duration) -> bool {
-        matches!(&self.stage, Stage::Serving { proposer, .. } if proposer.is_window_full(now))
+        self.budget(now).1 == Some(Brake::Commits)
+    }
+
+    /// The bytes that may be uncommitted, and what has lately kept writes waiting.
+    pub fn budget(&self, now: Duration) -> (usize, Option<Brake>) {
+        match &self.stage {
+            Stage::Serving { proposer, .. } => proposer.budget(now),
+            _ => (0, None),
+        }
     }
 
     pub fn acceptors(&self) -> Vec<AcceptorStatus> {
@@ -301,7 +307,6 @@ impl Term {
         &mut self,
         holds_on: bool,
         may_audit: bool,
-        is_link_full: bool,
         wall_clock: SystemTime,
         cx: &mut Context,
     ) {
@@ -348,7 +353,7 @@ impl Term {
                     cx.peers.laggards(cx.now).map(|(id, bytes)| (Node::Standby(id), bytes));
                 self.replicator.laggards(&self.leader, cx).chain(standbys).collect()
             };
-            proposer.observe(&self.leader, laggards, is_link_full, cx.now);
+            proposer.observe(&self.leader, laggards, cx);
             proposer.poll(&self.leader, wall_clock, cx);
             read_index_queue.poll(&mut self.leader, new_shares, cx);
         }

@@ -5,7 +5,7 @@
 //! ```
 //!
 //! Whatever is slow further on, be it a disk, a link or garbage collection, has one effect here:
-//! the next run waits, and the queue grows. See `docs/write-path.md`.
+//! the next run waits, and the queue grows. See `docs/flow-control.md`.
 
 use std::time::{Duration, SystemTime};
 
@@ -25,15 +25,13 @@ use super::replies::{Replies, tell};
 use super::runs::{Run, Runs};
 use super::shortage::Shortage;
 use super::taken::Taken;
-use super::throttle::{CatchUpThrottle, Laggards};
-use super::window::Window;
 use super::write_queue::{Queued, Stage};
-use crate::held_bytes::is_full;
+use crate::flow::{CatchUpThrottle, Laggards, Window, is_full};
 use crate::job::{Lane, RUNS_MAX, TermResult};
 use crate::log::ENTRY_BYTES;
 use crate::messages::{MESSAGE_BYTES, Outcome, Refusal, Write};
 use crate::outbox::Outbox;
-use crate::timed_window::BYTES_MIN;
+use crate::status::Brake;
 
 /// How often an idle leader offers the state machine a turn at housekeeping.
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(200);
@@ -60,8 +58,8 @@ pub(super) struct Proposer {
     taken: Taken,
     closed: bool,
     had_quorum_at: Duration,
-    /// A large write has lately waited in vain, or would have.
-    overloaded_until: Duration,
+    /// What last kept writes waiting, and until when that counts.
+    brake: Option<(Brake, Duration)>,
     runs: Runs,
     /// After the last run that has come back.
     standing: Standing,
@@ -95,7 +93,7 @@ impl Proposer {
             taken: Taken::default(),
             closed: false,
             had_quorum_at: cx.now,
-            overloaded_until: Duration::ZERO,
+            brake: None,
             gc_scanner: Scanner::new(&executor),
             pass_limit: PassLimit::default(),
             standing: executor.standing(),
@@ -130,16 +128,16 @@ impl Proposer {
         for write in writes {
             let client_id = cx.settings.machine.client_of(&write.command);
             let own = || self.queue.bytes_of(client_id) + self.cold.bytes_of(client_id);
-            // A keeper submits at least one write, and on a slow link three large ones are too many.
-            let is_hopeless = write.weight() > BYTES_MIN
-                && cx.now < self.overloaded_until
-                && own() > self.window.bytes_in(wait * 3 / 4);
-            if is_hopeless {
-                self.overloaded_until = cx.now + wait * 2;
-            }
-            if !is_hopeless && !is_full(bytes, own, cx.settings.tuning.queue_bytes) {
+            if !is_full(bytes, own, cx.settings.tuning.queue_bytes) {
                 bytes += write.weight();
-                self.queue.push(Queued { from, write, client_id, deadline, stage: Stage::Untried });
+                self.queue.push(Queued {
+                    from,
+                    write,
+                    client_id,
+                    arrived_at: cx.now,
+                    deadline,
+                    stage: Stage::Untried,
+                });
             } else {
                 refused.push(((from, write.request_id), Outcome::Refused(Refusal::Busy)));
             }
@@ -162,20 +160,15 @@ impl Proposer {
             && self.cold.bytes() == 0
     }
 
-    pub fn observe(
-        &mut self,
-        leader: &Leader,
-        laggards: impl FnOnce() -> Laggards,
-        is_link_full: bool,
-        now: Duration,
-    ) {
-        let writes_held = self.queue.len() + self.runs.writes_len() + self.replies.len();
-        self.window.observe(leader.committed(), is_link_full, now);
-        self.throttle.observe(leader.committed(), writes_held, laggards, now);
+    pub fn observe(&mut self, leader: &Leader, laggards: impl FnOnce() -> Laggards, cx: &Context) {
+        let writes_held = self.writes_queued(cx) + self.runs.writes_len() + self.replies.len();
+        self.window.observe(leader.committed(), cx.now);
+        self.throttle.observe(leader.committed(), writes_held, laggards, cx.now);
     }
 
-    pub fn is_window_full(&self, now: Duration) -> bool {
-        self.window.is_full(now)
+    pub fn budget(&self, now: Duration) -> (usize, Option<Brake>) {
+        let brake = self.brake.filter(|&(_, until)| now < until);
+        (self.window.budget_bytes(), brake.map(|(brake, _)| brake))
     }
 
     pub fn is_slowing_writes(&self) -> bool {
@@ -192,13 +185,15 @@ impl Proposer {
             self.had_quorum_at = cx.now;
         }
         let is_outage = cx.now - self.had_quorum_at > cx.settings.patience();
+        // Each keeper may send one write whatever its credit, and on a slow link three large ones are
+        // too many. Under overload, such an excess is refused in half the time.
+        let haste = cx.settings.tuning.request_timeout / 8 * u32::from(is_overloaded(cx));
+        let budget = self.window.budget_bytes();
+        let due_by = |bytes| if bytes > 2 * budget { cx.now + haste } else { cx.now };
         let refused =
-            if is_outage { self.take_unexecuted() } else { self.queue.take_expired(cx.now) };
+            if is_outage { self.take_unexecuted() } else { self.queue.take_expired(due_by) };
         for queued in refused.into_iter().chain(self.cold.take_expired(cx.now)) {
             let refusal = if leader.has_quorum() { Refusal::Busy } else { Refusal::NoLeader };
-            if refusal == Refusal::Busy && queued.write.weight() > BYTES_MIN {
-                self.overloaded_until = cx.now + cx.settings.tuning.request_timeout / 2;
-            }
             outcomes.push((queued.client(), Outcome::Refused(refusal)));
         }
         tell(leader.ballot(), outcomes, cx.out);
@@ -208,6 +203,16 @@ impl Proposer {
             self.scan_for_gc(leader.ballot(), cx);
             let awaited = self.execute(leader, wall_clock, cx);
             self.waits.note(awaited, cx.now);
+            let brake = match awaited {
+                Awaited::Window => Some(Brake::Commits),
+                Awaited::Space => Some(Brake::Space),
+                Awaited::Cleaning => Some(Brake::Cleaning),
+                Awaited::Laggard => Some(Brake::Laggard),
+                _ => None,
+            };
+            if let Some(brake) = brake.filter(|_| !self.queue.is_empty()) {
+                self.brake = Some((brake, cx.now + cx.settings.timing().heartbeat * 2));
+            }
             let has_costly = || {
                 self.queue.warmed().chain(self.runs.writes()).any(|it| it.stage == Stage::Costly)
             };
@@ -242,14 +247,8 @@ impl Proposer {
             let bytes =
                 batches.iter().map(|executed| executed.proposal.weight() + ENTRY_BYTES).sum();
             let end = first + batches.len() as u64;
-            let bytes_per_write = bytes / writes.len().max(1);
-            self.window.count_run(
-                end,
-                (cx.log.uncommitted_bytes(), bytes),
-                bytes_per_write,
-                cx.now,
-            );
-            self.throttle.count_run(began_at, end, writes.len(), bytes);
+            self.window.count_run(end, bytes, cx.log, cx.now);
+            self.throttle.count_run(began_at, end, writes.len(), bytes, is_overloaded(cx));
         }
         let mut clients = writes.into_iter().map(|queued| queued.client());
         let mut proposals = Vec::with_capacity(batches.len());
@@ -277,6 +276,12 @@ impl Proposer {
         tell(leader.ballot(), self.replies.take_committed(leader.committed()), cx.out);
     }
 
+    /// Here, and at the keepers that took them.
+    fn writes_queued(&self, cx: &Context) -> usize {
+        let elsewhere = cx.peers.alive(cx.now).map(|(_, it)| it.queued_writes as usize);
+        self.queue.len() + elsewhere.sum::<usize>()
+    }
+
     fn take_unexecuted(&mut self) -> Vec<Queued> {
         self.cold.take_all().into_iter().chain(self.queue.take_all()).collect()
     }
@@ -296,13 +301,13 @@ impl Proposer {
 
     /// Starts a run if one is due, and says what the next one waits for.
     fn execute(&mut self, leader: &Leader, wall_clock: SystemTime, cx: &mut Context) -> Awaited {
-        self.window.observe_sync(cx.log.synced(), cx.now);
         let tuning = &cx.settings.tuning;
         // The throttle sets its pause by the run before.
         if self.runs.is_full() || !self.runs.is_empty() && self.throttle.is_on() {
             return Awaited::Executor;
         }
-        let (slots_free, bytes_free) = self.window.room(cx.log, self.replies.bytes(), cx.settings);
+        let (slots_free, bytes_free) =
+            self.window.room(cx.log, self.replies.bytes(), tuning, cx.now);
         if slots_free == 0 || bytes_free == 0 {
             return Awaited::Window;
         }
@@ -327,7 +332,7 @@ impl Proposer {
         let can_wait = !room.is_critical && self.standing.pass_can_wait(cx.log.tail_bytes());
         self.gc_scanner.stop_at(if can_wait { end } else { Slot::LIMIT });
         let has_chunk = room.bytes > 0 && !self.runs.has_chunk() && self.gc_scanner.has_chunk();
-        let turn = self.throttle.next_turn(self.queue.len());
+        let turn = self.throttle.next_turn(self.writes_queued(cx));
         let admissible = if self.standing.clients_must_wait(cx.log.tail_bytes()) && room.bytes > 0 {
             0
         } else {
@@ -366,7 +371,7 @@ impl Proposer {
 
         let bytes_max = (credit_bytes - self.runs.bytes()).min(MESSAGE_BYTES);
         let writes = self.queue.take(admissible.min(self.run_commands_max), bytes_max);
-        self.taken.report(&writes, leader.ballot(), cx.out);
+        self.taken.report(&writes, leader.ballot(), cx);
         let commands = writes.iter().map(|queued| queued.write.command.clone()).collect();
         self.executed_at = cx.now;
         self.last_batch_commands = writes.len().max(1) as u32;
@@ -398,6 +403,10 @@ impl Proposer {
             () => Awaited::Executor,
         }
     }
+}
+
+fn is_overloaded(cx: &Context) -> bool {
+    cx.peers.alive(cx.now).any(|(_, it)| it.overloaded)
 }
 
 /// They changed nothing and their answers show nothing, so they need not wait for a slot.

@@ -17,7 +17,7 @@ use paxos::{AcceptorId, Ballot, Fragment, Inflights, Leader, Quorums, Session, S
 
 use super::context::Context;
 use super::delivery::Delivery;
-use super::throttle::Node;
+use crate::flow::Node;
 use crate::job::{Lane, Purpose, Redealt, ReplicatorResult, TermResult};
 use crate::log::weight;
 use crate::messages::{MESSAGE_BYTES, fill};

@@ -1,32 +1,36 @@
-//! [`Taken`] tells keepers which of their writes have left the queue, so that they may submit more.
+//! [`Taken`] tells keepers which of their writes have left the queue, which returns their credit.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use paxos::{Ballot, KeeperId};
 
+use super::context::Context;
 use super::write_queue::{Queued, Stage};
+use crate::flow::CREDIT_BYTES_MIN;
 use crate::messages::{Message, RequestId};
-use crate::outbox::Outbox;
-use crate::timed_window::BYTES_MIN;
 
-/// Less than this leaves a keeper most of its least window, so outcomes tell it soon enough.
-const UNTOLD_BYTES_MAX: usize = BYTES_MIN / 4;
+/// Less than this leaves a keeper some of its least credit, so outcomes tell it soon enough.
+const UNTOLD_BYTES_MAX: usize = CREDIT_BYTES_MIN * 3 / 4;
 
 #[derive(Default)]
 pub(super) struct Taken {
-    untold: BTreeMap<KeeperId, (Vec<RequestId>, usize)>,
+    untold: BTreeMap<KeeperId, (Vec<RequestId>, usize, Duration)>,
 }
 
 impl Taken {
     /// A write that the run does not reach is reported again with the next, which does no harm.
-    pub fn report(&mut self, run: &[Queued], ballot: Ballot, out: &mut Outbox) {
+    pub fn report(&mut self, run: &[Queued], ballot: Ballot, cx: &mut Context) {
         for queued in run.iter().filter(|it| it.stage == Stage::Untried) {
-            let (request_ids, bytes) = self.untold.entry(queued.from).or_default();
+            let (request_ids, bytes, waited) = self.untold.entry(queued.from).or_default();
             request_ids.push(queued.write.request_id);
             *bytes += queued.write.weight();
+            *waited = cx.now - queued.arrived_at;
         }
-        for (to, (request_ids, _)) in self.untold.extract_if(.., |_, it| it.1 >= UNTOLD_BYTES_MAX) {
-            out.send(to, Message::Taken(ballot, request_ids));
+        for (to, (request_ids, _, waited)) in
+            self.untold.extract_if(.., |_, it| it.1 >= UNTOLD_BYTES_MAX)
+        {
+            cx.out.send(to, Message::Taken(ballot, request_ids, waited));
         }
     }
 }

@@ -23,6 +23,7 @@ pub(super) struct Queued {
     pub from: KeeperId,
     pub write: Write,
     pub client_id: ClientId,
+    pub arrived_at: Duration,
     pub deadline: Duration,
     pub stage: Stage,
 }

@@ -51,6 +51,18 @@ fn a_backlog_larger_than_the_leaders_queue_is_not_refused() {
 }
 
 #[test]
+fn a_stall_of_half_a_second_refuses_nothing() {
+    // Each keeper's credit is for 25 writes, and 125 come meanwhile.
+    let small = Tuning { queue_bytes: 56_000, window_bytes: 56_000, ..Tuning::default() };
+    for stalled in 0..3 {
+        let (mut story, keepers) = settled(small.clone());
+        story.host(keepers[stalled]).machine.paused_until = story.world.cx.now + 500 * MS;
+        story.put_at(&keepers, 2000 * MS);
+        story.expect_all_saved(&keepers);
+    }
+}
+
+#[test]
 fn a_write_whose_receipt_was_trimmed_unread_is_not_sent_again() {
     let small = Tuning { segment_bytes: 600, log_bytes_floor: 0, ..Tuning::default() };
     let (mut story, [leader, other, deaf]) = settled(Tuning { history_bytes: Some(0), ..small });

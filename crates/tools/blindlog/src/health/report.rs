@@ -282,6 +282,11 @@ fn troubles(answer: &Answer, places: &[Place]) -> Vec<String> {
         (keepers().find_map(|it| it.impairment).filter(|&it| it != Trouble::LowOnSpace))
             .map(|trouble| format!("{trouble}, so it is the last to lead")),
         refusing.map(|trouble| format!("refusing writes: {trouble}")),
+        keepers().find_map(|it| match it.flow.brake? {
+            keeper::Brake::Space => Some("slowing writes, as the disks are nearly full".to_owned()),
+            keeper::Brake::Cleaning => Some("slowing writes for garbage collection".to_owned()),
+            keeper::Brake::Commits | keeper::Brake::Laggard => None,
+        }),
         is_slowing.then(|| "slowing writes for a node that catches up".to_owned()),
         certificate.map(|it| format!("its certificate expires on {}", it.expiry_date())),
     ];

@@ -16,6 +16,7 @@ struct Model {
     round_trip: Duration,
     slots_behind: u64,
     seconds: u32,
+    is_overloaded: bool,
 }
 
 enum Clients {
@@ -41,6 +42,7 @@ const SATURATED: Model = Model {
     round_trip: Duration::from_millis(20),
     slots_behind: 100_000,
     seconds: 60,
+    is_overloaded: false,
 };
 
 #[test]
@@ -51,6 +53,14 @@ fn a_node_no_faster_than_the_quorum_catches_up_with_a_saturated_cluster() {
         assert!(outcome.throttled < 30_000 * MS, "{outcome:?}");
         assert!(outcome.throttled_needlessly <= MS, "{outcome:?}");
     }
+}
+
+#[test]
+fn an_overloaded_cluster_gives_up_less_than_a_tenth() {
+    let clients = Clients::Arriving(20);
+    let model = Model { clients, is_overloaded: true, slots_behind: 20_000, ..SATURATED };
+    let outcome = model.run(|_| CAPACITY);
+    assert!(outcome.caught_up_after.is_some() && outcome.throughput > 0.9, "{outcome:?}");
 }
 
 #[test]
@@ -129,7 +139,13 @@ impl Model {
             if writes > 0 && turn.at <= now {
                 queued -= writes;
                 in_flight.extend(std::iter::repeat_n(now, writes));
-                throttle.count_run(now, committed + in_flight.len() as u64, writes, writes);
+                throttle.count_run(
+                    now,
+                    committed + in_flight.len() as u64,
+                    writes,
+                    writes,
+                    self.is_overloaded,
+                );
             }
         }
         let most = u64::from(self.seconds) * 1000 * CAPACITY;

@@ -5,8 +5,8 @@
 //! rate for a while, as long as the node uses the time to gain.
 //!
 //! Any acceptor can pretend to be such a node, so the harm is bounded. The throttle is not applied to
-//! a cluster with headroom, gives way when writes pile up behind it, and is off for at least a
-//! third of the time. See `journal/catching-up-at-saturation.md`.
+//! a cluster with headroom, gives way when writes pile up behind it, takes only a tenth while writes are
+//! being refused, and is off for at least a third of the time. See `journal/catching-up-at-saturation.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -33,12 +33,12 @@ pub(crate) enum Node {
 pub(crate) type Laggards = BTreeMap<Node, u64>;
 
 /// What the executor's next run may be.
-pub(super) struct Turn {
+pub(crate) struct Turn {
     pub at: Duration,
     pub writes_max: usize,
 }
 
-pub(super) struct CatchUpThrottle {
+pub(crate) struct CatchUpThrottle {
     span_length: Duration,
     span: Span,
     observed_at: Duration,
@@ -103,13 +103,21 @@ impl CatchUpThrottle {
     }
 
     /// Counts a run of the executor that made the slots up to `end`.
-    pub fn count_run(&mut self, began: Duration, end: Slot, writes: usize, bytes: usize) {
+    pub fn count_run(
+        &mut self,
+        began: Duration,
+        end: Slot,
+        writes: usize,
+        bytes: usize,
+        is_overloaded: bool,
+    ) {
         self.span.bytes += bytes;
         self.span.writes += writes;
         self.span.runs_with_writes += usize::from(writes > 0);
         self.timing.get_or_insert((end, began));
         if let State::On { usual, next_run_at, .. } = &mut self.state {
-            let pause = Duration::from_secs_f64(2.0 * bytes as f64 / usual.bytes_per_second);
+            let rate = usual.bytes_per_second * if is_overloaded { 0.9 } else { 0.5 };
+            let pause = Duration::from_secs_f64(bytes as f64 / rate);
             let due = began.saturating_sub(LATENESS_MAX).max(*next_run_at);
             *next_run_at = (due + pause).min(began + PAUSE_MAX);
         }
@@ -170,7 +178,7 @@ impl CatchUpThrottle {
             }
             State::On { spans, usual, .. } => {
                 *spans += 1;
-                let has_slowed = bytes_per_second < 0.9 * usual.bytes_per_second;
+                let has_slowed = bytes_per_second < 0.95 * usual.bytes_per_second;
                 let helps = has_slowed && paces.any(|(_, pace)| pace > 1.0);
                 if helps && *spans < SPANS_ON_MAX {
                     return;

@@ -1,0 +1,63 @@
+//! [`Overload`] tells a queue that stands from one that drains.
+//!
+//! A burst, a stall or an election is waited out. Only once a write has waited in vain is more known
+//! to come than leaves, and then a long queue would only make every answer late.
+
+use std::time::Duration;
+
+use config::Tuning;
+
+#[derive(Default)]
+pub(crate) struct Overload {
+    /// It ends once credit has been to spare for this much longer than it has been short.
+    lasts_for: Duration,
+    refused_at: Duration,
+    observed_at: Duration,
+}
+
+impl Overload {
+    pub fn is_present(&self) -> bool {
+        !self.lasts_for.is_zero()
+    }
+
+    /// The refusals that it causes do not prolong it, or bursts could keep it up for ever.
+    pub fn note_refusal(&mut self, tuning: &Tuning, now: Duration) {
+        if !self.is_present() {
+            self.lasts_for = tuning.request_timeout / 4;
+        }
+        self.refused_at = now;
+    }
+
+    pub fn observe(&mut self, is_short_of_credit: bool, tuning: &Tuning, now: Duration) {
+        let elapsed = now - std::mem::replace(&mut self.observed_at, now);
+        self.lasts_for = if now - self.refused_at > tuning.request_timeout / 2 {
+            Duration::ZERO
+        } else if is_short_of_credit && self.is_present() {
+            (self.lasts_for + elapsed).min(tuning.request_timeout / 4)
+        } else {
+            self.lasts_for.saturating_sub(elapsed)
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_lasts_only_while_credit_is_mostly_short_and_writes_are_refused() {
+        let lasts = |tenths_short: u64, refuses: bool| {
+            let (mut overload, tuning) = (Overload::default(), Tuning::default());
+            overload.note_refusal(&tuning, Duration::ZERO);
+            for step in 0..100 {
+                let now = Duration::from_millis(100 * step);
+                overload.observe(step % 10 < tenths_short, &tuning, now);
+                if refuses && overload.is_present() {
+                    overload.note_refusal(&tuning, now);
+                }
+            }
+            overload.is_present()
+        };
+        assert_eq!([lasts(7, true), lasts(3, true), lasts(10, false)], [true, false, false]);
+    }
+}

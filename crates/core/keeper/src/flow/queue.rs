@@ -1,0 +1,157 @@
+//! The [`Queue`] holds the writes that no leader has yet.
+//!
+//! Each client has its own line, and spends its own part of the credit. Within that line its connections
+//! take turns by bytes, as in self-clocked fair queueing (Golestani, 1994). So a small write passes an import.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use store::ClientId;
+
+use crate::messages::{RequestId, Write};
+
+pub(crate) struct Waiting {
+    pub write: Write,
+    pub client: ClientId,
+    pub connection: u32,
+    pub arrived_at: Duration,
+    pub deadline: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct Queue {
+    /// In order of deadline, each with its turn.
+    writes: BTreeMap<RequestId, (u64, Waiting)>,
+    /// None of these is empty.
+    lines: BTreeMap<ClientId, Line>,
+    bytes: usize,
+    /// The writes before this have been spared by [`Queue::take_excess`].
+    judged_to: Option<RequestId>,
+}
+
+#[derive(Default)]
+struct Line {
+    turns: BTreeSet<(u64, RequestId)>,
+    /// The turn that was last served.
+    clock: u64,
+    /// The bytes and the last turn of each that has writes here.
+    connections: BTreeMap<u32, (usize, u64)>,
+}
+
+impl Queue {
+    pub fn len(&self) -> usize {
+        self.writes.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Whether `bytes_max` wait, and this connection has its share of that. Clients share equally,
+    /// and so do the connections of each.
+    pub fn has_its_share(&self, client: ClientId, connection: u32, bytes_max: usize) -> bool {
+        let Some(Line { connections, .. }) = self.lines.get(&client) else { return false };
+        let share = bytes_max / self.lines.len() / connections.len();
+        self.bytes >= bytes_max && connections.get(&connection).is_some_and(|it| it.0 >= share)
+    }
+
+    /// Removes a write that had arrived `by` then, and whose connection [has its share](Self::has_its_share).
+    pub fn take_excess(&mut self, by: Duration, bytes_max: usize) -> Option<Waiting> {
+        for (&id, (_, it)) in self.writes.range(self.judged_to.unwrap_or(RequestId(0))..) {
+            self.judged_to = Some(id);
+            if it.arrived_at > by {
+                break;
+            } else if self.has_its_share(it.client, it.connection, bytes_max) {
+                return Some(self.remove(id));
+            }
+        }
+        None
+    }
+
+    pub fn oldest(&self) -> Option<&Waiting> {
+        self.writes.values().next().map(|(_, waiting)| waiting)
+    }
+
+    pub fn next_of(&self, client: ClientId) -> Option<(RequestId, ClientId)> {
+        Some((self.lines.get(&client)?.turns.first()?.1, client))
+    }
+
+    pub fn next_of_each(&self) -> BTreeSet<(RequestId, ClientId)> {
+        self.lines.keys().filter_map(|&client| self.next_of(client)).collect()
+    }
+
+    pub fn insert(&mut self, waiting: Waiting) {
+        let (id, weight) = (waiting.write.request_id, waiting.write.weight());
+        let line = self.lines.entry(waiting.client).or_default();
+        let (bytes, turn) = line.connections.entry(waiting.connection).or_default();
+        (*bytes, *turn) = (*bytes + weight, line.clock.max(*turn) + weight as u64);
+        line.turns.insert((*turn, id));
+        self.writes.insert(id, (*turn, waiting));
+        self.bytes += weight;
+    }
+
+    /// Removes a write whose turn has come.
+    pub fn serve(&mut self, id: RequestId) -> Waiting {
+        self.take(id, true)
+    }
+
+    pub fn remove(&mut self, id: RequestId) -> Waiting {
+        self.take(id, false)
+    }
+
+    fn take(&mut self, id: RequestId, is_served: bool) -> Waiting {
+        let (turn, waiting) = self.writes.remove(&id).expect("the caller has looked");
+        let line = self.lines.get_mut(&waiting.client).expect("it had this write");
+        let (bytes, _) = line.connections.get_mut(&waiting.connection).expect("so had this");
+        line.turns.remove(&(turn, id));
+        if is_served {
+            line.clock = turn;
+        }
+        self.bytes -= waiting.write.weight();
+        *bytes -= waiting.write.weight();
+        if line.turns.is_empty() {
+            self.lines.remove(&waiting.client);
+        } else if *bytes == 0 {
+            line.connections.remove(&waiting.connection);
+        }
+        waiting
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CLIENT: ClientId = ClientId(1);
+
+    /// Connection 0 has eight writes of 1 MiB waiting, and then connection 1 adds a small one.
+    fn beside_an_import() -> Queue {
+        let mut queue = Queue::default();
+        for (id, (connection, bytes)) in (0..).zip([(0, 1 << 20); 8].into_iter().chain([(1, 99)])) {
+            let (request_id, command) = (RequestId(id), vec![0; bytes].into());
+            let write = Write { origin: 0, request_id, is_resent: false, command };
+            let (arrived_at, deadline) = Default::default();
+            queue.insert(Waiting { write, client: CLIENT, connection, arrived_at, deadline });
+        }
+        queue
+    }
+
+    #[test]
+    fn a_small_write_passes_an_import_which_keeps_its_order() {
+        let mut queue = beside_an_import();
+        let next = || Some(queue.serve(queue.next_of(CLIENT)?.0).write.request_id.0);
+        assert_eq!(Vec::from_iter(std::iter::from_fn(next)), [8, 0, 1, 2, 3, 4, 5, 6, 7]);
+        assert_eq!(queue.bytes(), 0);
+    }
+
+    #[test]
+    fn only_the_connection_that_filled_it_has_its_share() {
+        let mut queue = beside_an_import();
+        assert!(queue.has_its_share(CLIENT, 0, 1 << 20));
+        assert!(!queue.has_its_share(CLIENT, 0, 9 << 20));
+        assert!(!queue.has_its_share(CLIENT, 1, 1 << 20));
+        assert!(!queue.has_its_share(ClientId(2), 0, 1 << 20));
+        while queue.take_excess(Duration::ZERO, 64 << 10).is_some() {}
+        assert_eq!(queue.oldest().map(|it| it.connection), Some(1));
+    }
+}

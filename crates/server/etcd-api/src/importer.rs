@@ -1,0 +1,112 @@
+//! An [`Importer`] is a connection that sends as much as it may, and so slows down if it is kept waiting.
+//!
+//! Refusing its writes would shed no load, since more wait behind them. So those that the keeper has no
+//! room for wait here, and are offered again as its others are answered.
+
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use keeper::Refusal;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
+
+use crate::quota::SMALL_BYTES_MAX;
+
+/// A connection imports if the keeper holds this many of its writes, or it has this much in large ones.
+const WRITES_MIN: usize = 128;
+const LARGE_BYTES_MIN: usize = 2 << 20;
+/// What must be left of a large write's deadline. With less, its caller is better off told.
+const TIME_TO_SPARE: Duration = Duration::from_secs(12);
+/// A write is offered again at least this often, and for so long at most.
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const RETRY_TIME: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct Importer {
+    at_keeper: AtomicUsize,
+    large_bytes: AtomicUsize,
+    answered: Notify,
+}
+
+/// Adds to a count until it is dropped.
+struct Counted<'a>(&'a AtomicUsize, usize);
+
+impl<'a> Counted<'a> {
+    fn new(count: &'a AtomicUsize, amount: usize) -> Self {
+        count.fetch_add(amount, Relaxed);
+        Self(count, amount)
+    }
+}
+
+impl Drop for Counted<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Relaxed);
+    }
+}
+
+impl Importer {
+    /// Offers a write of so many `bytes`. `has_begun` is false while it waits here.
+    pub async fn offer<T, Write: Future<Output = Result<T, Refusal>>>(
+        &self,
+        bytes: usize,
+        deadline: Option<Instant>,
+        has_begun: &AtomicBool,
+        write: impl Fn() -> Write,
+    ) -> Result<T, Refusal> {
+        let large = (bytes > SMALL_BYTES_MAX).then(|| Counted::new(&self.large_bytes, bytes));
+        let is_bulk = || large.is_some() && self.large_bytes.load(Relaxed) >= LARGE_BYTES_MIN;
+        let (mut was_bulk, mut refused_at) = (is_bulk(), None);
+        loop {
+            let at_keeper = Counted::new(&self.at_keeper, 1);
+            match write().await {
+                Err(Refusal::Busy) => drop(at_keeper),
+                outcome => {
+                    // One takes its place, and another tries for more room.
+                    self.answered.notify_one();
+                    self.answered.notify_one();
+                    return outcome;
+                }
+            }
+            let now = Instant::now();
+            was_bulk |= is_bulk();
+            let waits = was_bulk && deadline.is_none_or(|at| at > now + TIME_TO_SPARE)
+                || self.at_keeper.load(Relaxed) >= WRITES_MIN;
+            if !waits || now - *refused_at.get_or_insert(now) > RETRY_TIME {
+                return Err(Refusal::Busy);
+            }
+            has_begun.store(false, Relaxed);
+            _ = Box::pin(timeout(RETRY_INTERVAL, self.answered.notified())).await;
+            has_begun.store(true, Relaxed);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::join_all;
+    use tokio::sync::Semaphore;
+
+    use super::*;
+
+    /// How many of `count` writes are refused, by a keeper that has `room` for so many.
+    async fn refused(count: usize, bytes: usize, room: usize, deadline_seconds: u64) -> usize {
+        let (importer, room) = (Importer::default(), Semaphore::new(room));
+        let deadline = Some(Instant::now() + Duration::from_secs(deadline_seconds));
+        let write = || async {
+            let _place = room.try_acquire().map_err(|_| Refusal::Busy)?;
+            tokio::time::sleep(Duration::from_millis(300)).await;
+            Ok(())
+        };
+        let has_begun = AtomicBool::new(true);
+        let offers = (0..count).map(|_| importer.offer(bytes, deadline, &has_begun, write));
+        join_all(offers).await.iter().filter(|it| it.is_err()).count()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_an_import_waits_and_with_large_writes_only_if_it_has_the_time() {
+        assert_eq!(refused(100, 8 << 10, 50, 60).await, 50);
+        assert_eq!(refused(2000, 8 << 10, 200, 5).await, 0);
+        assert_eq!(refused(8, 1 << 20, 1, 60).await, 0);
+        assert_eq!(refused(8, 1 << 20, 1, 5).await, 7);
+    }
+}

@@ -33,7 +33,8 @@ impl Peers {
         // What is heard just after a pause may have been sent long before.
         if heartbeat.lead.is_some_and(|lead| lead.serving)
             && !heartbeat.lacks_votes
-            && self.serving.observe(true, self.max_age, now) > self.max_age
+            && (self.serving.observe(true, self.max_age, now) > self.max_age
+                || self.served_at.is_none())
         {
             self.served_at = Some(now);
         }

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use paxos::Quorums;
+use paxos::leader::Timing;
 
 use crate::settings::Settings;
 
@@ -33,9 +34,13 @@ pub(crate) struct Limits {
 
 impl Limits {
     pub fn new(settings: &Settings) -> Self {
-        let (timeout, timing) = (settings.tuning.election_timeout, settings.timing());
+        Self::of(settings.quorums, settings.tuning.election_timeout)
+    }
+
+    pub(super) fn of(quorums: Quorums, timeout: Duration) -> Self {
+        let timing = Timing::for_election_timeout(timeout);
         Self {
-            quorums: settings.quorums,
+            quorums,
             tick: timing.heartbeat,
             slow_link: timing.heartbeat * 2,
             slow_disk: timing.heartbeat * 5,

@@ -141,3 +141,48 @@ impl fmt::Display for Lack {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use paxos::Quorums;
+
+    use super::*;
+
+    fn lack(leader: &Score, rival: &Score) -> Option<Lack> {
+        let quorums = Quorums::new(7, 3, 5, 5).unwrap();
+        lack_of(leader, rival, &Limits::of(quorums, Duration::from_millis(700)))
+    }
+
+    /// Each of the six low `bits` is a part of its ability. It passes any trial.
+    fn score(bits: u8, disk_millis: u64) -> Score {
+        let [works, has_votes, takes_reads, is_current, is_whole, takes_puts] =
+            std::array::from_fn(|bit| bits >> bit & 1 == 1);
+        let time = Duration::from_millis(disk_millis);
+        Score {
+            ability: Ability { works, has_votes, takes_reads, is_current, is_whole, takes_puts },
+            has_room: takes_puts,
+            disk: Reading { time, passes_trial: true, ..Reading::default() },
+            ..Score::default()
+        }
+    }
+
+    #[test]
+    fn a_rival_must_be_far_quicker_than_a_leader_that_is_slow() {
+        let lacks = [(240, 1), (300, 110), (300, 90)]
+            .map(|(leader, rival)| lack(&score(63, leader), &score(63, rival)));
+        assert_eq!(lacks, [None, None, Some(Lack::Speed(Resource::Disk))]);
+    }
+
+    #[test]
+    fn the_lead_cannot_go_round_while_the_scores_stay_the_same() {
+        let mut scores =
+            Vec::from_iter((0..64).flat_map(|bits| [1, 300].map(|it| score(bits, it))));
+        while !scores.is_empty() {
+            let rivals = scores.clone();
+            scores.retain(|leader| rivals.iter().any(|rival| lack(leader, rival).is_some()));
+            assert!(scores.len() < rivals.len(), "each of these loses to another: {scores:?}");
+        }
+    }
+}

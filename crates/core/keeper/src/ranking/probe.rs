@@ -119,7 +119,7 @@ impl Probe {
         if !out.is_due(now + limits.tick.saturating_sub(elapsed), now) {
             return None;
         }
-        let jammed_for = log.jammed_for(now).min(self.stalled_for + elapsed);
+        let jammed_for = log.jammed_for(now);
         let now = self.clock;
         self.sampled_at = now;
         self.stalled_for = self.jobs.stalled_for(log.synced(), now).max(jammed_for);

@@ -100,6 +100,20 @@ groups:
         annotations:
           summary: Shard {{ $labels.shard }} keeps changing its leader. Check the keepers' network and CPU.
 
+      - alert: BlindlogBackupStale
+        expr: max(blindlog_backup_stale) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The backup is stale. Check that `blindlog backup` runs, and what it prints.
+
+      - alert: BlindlogNoBackup
+        expr: max(blindlog_backup_end_seconds) == 0
+        for: 24h
+        labels: {severity: ticket}
+        annotations:
+          summary: The cluster has never been backed up.
+
       - alert: BlindlogCertificateExpiring
         expr: blindlog_certificate_expiry_seconds - time() < 30 * 24 * 3600
         labels: {severity: ticket}

@@ -6,3 +6,4 @@
 - [rehearsal](../rehearsal.md): following the runbook as a newcomer, and where it misled.
 - [slips](../slips.md): refusing values that cannot be meant while stored files go on opening, when commands ask, and how much history is kept.
 - [ordinary-infrastructure](../ordinary-infrastructure.md): requests that are not gRPC, a stalled log, `/health`, slow names, and ends of connections.
+- [backups](../backups.md): a client that follows each shard, a copy that needs no history, and a chain of sealed entries.

@@ -233,7 +233,7 @@ impl Connection {
         let id = id.map_err(errors::rejected)?;
         // Kept as it came: decoded, a nested transaction is thirty times the size.
         let read = is_read.then_some(message);
-        let terms = Terms { deadline: metadata.deadline, id: id.as_ref() };
+        let terms = Terms { deadline: metadata.deadline, id: id.as_ref(), shard: metadata.shard };
         let answer = api.kv(request, permit, quota, terms, meter).await;
         let Some(read) = read else {
             // With an id, a library may send it again as often as it likes.

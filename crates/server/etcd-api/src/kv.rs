@@ -36,16 +36,21 @@ impl Api {
         meter: &mut meters::Request,
     ) -> Result<Answer, Status> {
         request.validate().map_err(errors::rejected)?;
-        match request {
-            // Boxed, here and below, so that every call's task need not have room for what is rare.
-            Request::Range(range) if range.serializable => {
-                Box::pin(self.serializable(range, permit, quota, terms, meter)).await
+        let named = terms.shard.in_cluster(&self.cluster)?;
+        let (shard, request) = match (request, named) {
+            // To a shard, that means: pass over the keys that are in others.
+            (Request::Range(range), Some(shard)) => {
+                (Ok(shard), Request::Range(RangeRequest { serializable: true, ..range }))
             }
-            request => self
-                .in_one_shard(request, permit, quota, terms, meter)
-                .await?
-                .map_err(errors::rejected),
-        }
+            (request @ Request::Compact(_), Some(shard)) => (Ok(shard), request),
+            // Boxed, here and below, so that every call's task need not have room for what is rare.
+            (Request::Range(range), _) if range.serializable => {
+                return Box::pin(self.serializable(range, permit, quota, terms, meter)).await;
+            }
+            (request, _) => (self.shard_of(&request), request),
+        };
+        let answer = self.in_one_shard(shard, request, permit, quota, terms, meter).await?;
+        answer.map_err(errors::rejected)
     }
 
     async fn serializable(
@@ -57,7 +62,8 @@ impl Api {
         meter: &mut meters::Request,
     ) -> Result<Answer, Status> {
         let atomic = Request::Range(RangeRequest { serializable: false, ..range.clone() });
-        match self.in_one_shard(atomic, permit, quota, terms, meter).await? {
+        match self.in_one_shard(self.shard_of(&atomic), atomic, permit, quota, terms, meter).await?
+        {
             Err(Rejection::SpansShards) => self.scatter(range, quota).await,
             outcome => outcome.map_err(errors::rejected),
         }
@@ -65,6 +71,7 @@ impl Api {
 
     async fn in_one_shard(
         &self,
+        shard: Result<ShardId, Rejection>,
         request: Request,
         permit: Permit<'_>,
         quota: &ConnectionQuota,
@@ -72,7 +79,7 @@ impl Api {
         meter: &mut meters::Request,
     ) -> Outcome<Answer> {
         let bytes = request.encoded_len();
-        match self.shard_of(&request) {
+        match shard {
             Ok(shard) if request.is_read_only() => {
                 meter.route(shard.0, meters::Kind::Read);
                 // Pinned here, or admission's future would hold a second copy of it.

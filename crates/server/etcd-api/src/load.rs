@@ -29,7 +29,10 @@ impl Api {
             return self.gate.check_again(caller, Need::Administration).and(answer);
         }
         loop {
-            let encode = |body: &mut _| records::load_command(&request, body);
+            let encode = |body: &mut _| match &request.step {
+                Some(Step::Backup(note)) => records::note_backup(note, body),
+                _ => records::load_command(&request, body),
+            };
             let command = Command::new(quota.client, permit.version, encode);
             if let Ok(reply) = self.host.execute(shard, &command).await.map_err(errors::refused)? {
                 let reply = records::decode_reply(reply).ok_or_else(errors::unknown_outcome)?;

@@ -1,27 +1,59 @@
 //! What a call's gRPC [`Metadata`] says about how it is to be served.
 
 use http::{HeaderMap, HeaderValue};
+use paxos::ShardId;
 use records::{Rejection, Request, RequestId};
 use store::ClientId;
 use tokio::time::Instant;
+use tonic::Status;
 
 use crate::grpc;
 use crate::watch::Library;
 
 const REQUEST_ID: &str = "blindlog-request-id";
+const SHARD: &str = "blindlog-shard";
 
 pub struct Metadata {
+    pub shard: NamedShard,
     pub library: Library,
     pub deadline: Option<Instant>,
     /// An error if the call has several that differ.
     id: Result<Option<HeaderValue>, Rejection>,
 }
 
-/// What a write brings besides its request.
+/// What a call brings besides its request.
 #[derive(Clone, Copy)]
 pub struct Terms<'a> {
     pub deadline: Option<Instant>,
     pub id: Option<&'a RequestId>,
+    pub shard: NamedShard,
+}
+
+/// The one shard whose keys a range, watch or Compact is to concern, as the call names it.
+#[derive(Clone, Copy)]
+pub enum NamedShard {
+    None,
+    Number(u16),
+    Unreadable,
+}
+
+impl NamedShard {
+    pub fn of(headers: &HeaderMap) -> Self {
+        let mut all = headers.get_all(SHARD).iter();
+        let Some(first) = all.next() else { return Self::None };
+        let number = first.to_str().ok().and_then(|it| it.parse().ok());
+        number.filter(|_| all.all(|it| it == first)).map_or(Self::Unreadable, Self::Number)
+    }
+
+    pub fn in_cluster(self, cluster: &config::Cluster) -> Result<Option<ShardId>, Status> {
+        match (self, cluster.shards().len() - 1) {
+            (Self::None, _) => Ok(None),
+            (Self::Number(it), last) if usize::from(it) <= last => Ok(Some(ShardId(it))),
+            (_, last) => Err(Status::invalid_argument(format!(
+                "blindlog: a call may have one {SHARD}, a number from 0 to {last}"
+            ))),
+        }
+    }
 }
 
 impl Metadata {
@@ -31,7 +63,7 @@ impl Metadata {
         let id =
             if ids.all(|id| Some(id) == first) { Ok(first) } else { Err(Rejection::InvalidId) };
         let (library, deadline) = (Library::of(headers), grpc::deadline(headers));
-        Self { library, deadline, id: id.map(|id| id.cloned()) }
+        Self { shard: NamedShard::of(headers), library, deadline, id: id.map(|id| id.cloned()) }
     }
 
     /// For a write. `message` is `request` as it came.

@@ -21,7 +21,7 @@ use tonic::Status;
 use crate::answer::{CHUNK, LONG_READ, Outcome, ReadGuard, sorted_out};
 use crate::connection::Connection;
 use crate::grpc::{self, Outgoing, Responder, decode};
-use crate::metadata::Terms;
+use crate::metadata::{NamedShard, Terms};
 use crate::pool::Grant;
 use crate::quota::ConnectionQuota;
 use crate::remote::{Question, Size};
@@ -80,6 +80,7 @@ impl Connection {
         meter: &mut meters::Request,
     ) -> Result<Option<()>, Status> {
         let Self { api, caller, quota, .. } = self;
+        let terms = Terms { deadline: None, id: None, shard: NamedShard::of(call.headers()) };
         let (message, _memory) = self.receive(call.into_body()).await?;
         let range: RangeRequest = decode(message)?;
         let request = Request::Range(range.clone());
@@ -92,13 +93,11 @@ impl Connection {
             Stream { api, quota, range: &range, cursors: Vec::new(), sent: 0, _room: None };
         let first = async {
             if range.count_only || range.range_end.is_empty() {
-                let answer = api
-                    .kv(request.clone(), permit, quota, Terms { deadline: None, id: None }, meter)
-                    .await?;
+                let answer = api.kv(request.clone(), permit, quota, terms, meter).await?;
                 let shard = answer.shard;
                 return Ok(Response(answer.into_response(quota.calls.empty_grant()), Some(shard)));
             }
-            stream.open().await?;
+            stream.open(terms.shard).await?;
             stream.next().await
         };
         let mut response = tokio::select! {
@@ -147,7 +146,11 @@ fn check(request: &Request, range: &RangeRequest) -> Result<(), Status> {
 
 impl Stream<'_> {
     /// Reads the first chunk of each shard. As with Range, only a `serializable` one may span shards.
-    async fn open(&mut self) -> Result<(), Status> {
+    async fn open(&mut self, named: NamedShard) -> Result<(), Status> {
+        if let Some(shard) = named.in_cluster(&self.api.cluster)? {
+            let part = RangeRequest { serializable: true, ..self.range.clone() };
+            return self.add_cursor(shard, part).await?.map_err(errors::rejected);
+        }
         let atomic = RangeRequest { serializable: false, ..self.range.clone() };
         let opened = match self.api.shard_of(&Request::Range(atomic.clone())) {
             Ok(shard) => self.add_cursor(shard, atomic).await?,

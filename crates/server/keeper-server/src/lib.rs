@@ -13,7 +13,7 @@ mod confirmations;
 mod driver;
 mod host;
 mod inquiry;
-mod key_file;
+pub mod key_file;
 mod liars;
 mod links;
 mod machine;

@@ -65,8 +65,13 @@ impl Clock {
 
     /// What the leader's clock would have read at `date`, had it always been set as it is now.
     pub fn reading_at(view: &impl View, date: u64) -> Result<u64, Error> {
+        Ok(Self::readings(view)?(date))
+    }
+
+    /// [`Self::reading_at`], for many dates.
+    pub fn readings(view: &impl View) -> Result<impl Fn(u64) -> u64, Error> {
         let offset = Self::decode(view.get(CLOCK)?)?.map_or(0, |clock| clock.offset);
-        Ok(date.saturating_add_signed(-offset))
+        Ok(move |date: u64| date.saturating_add_signed(-offset))
     }
 
     fn advance(mut self, tx: &mut Transaction, age: Duration) -> Result<u64, Error> {

@@ -7,6 +7,7 @@
 //!
 //! This is trusted code: it sees keys and values. It trusts the store, and no request.
 
+mod backup_note;
 mod branch;
 mod choice;
 mod chunk;
@@ -39,6 +40,7 @@ use parking_lot::Mutex;
 use prost::Message;
 use store::{KEY_WORK, Lack, Meter, Metered, Progress, StateMachine, Transaction, View};
 
+pub use backup_note::{backup_note, note_backup};
 pub use branch::{
     SEPARATORS_MAX, check_range, find_below, guard, is_found_below, is_marked, keys_with_history,
     mark_branch, puts_to_mark,
@@ -148,6 +150,9 @@ impl Records {
         }
         if command.first() == Some(&branch::FIND_BELOW) {
             return Ok(branch::find(command.slice(1..), tx)?);
+        }
+        if command.first() == Some(&backup_note::BACKUP) {
+            return backup_note::execute(command, tx);
         }
         if command.first() == Some(&load::LOAD) {
             return self.load(command, tx);

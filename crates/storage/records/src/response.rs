@@ -61,7 +61,7 @@ pub fn key_value(key: Bytes, record: &Record, value: Bytes) -> KeyValue {
         mod_revision: record.stamp.revision,
         version: record.facts.version,
         value,
-        lease: 0,
+        ..Default::default()
     }
 }
 

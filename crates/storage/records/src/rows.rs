@@ -7,6 +7,7 @@
 //! | `i`, and more | [request ids](crate::ids) | |
 //! | `k` + key   | [`Latest`]   |           |
 //! | `l`         | the state of [a load](crate::load) | |
+//! | `n`         | [how far the backup reaches](crate::backup_note) | |
 //! | `s`         | the shard key |          |
 //! | `t`         | [`Clock`](crate::clock::Clock) | |
 //! | `v` + stamp | [`Version`]  | the value |

@@ -13,8 +13,8 @@ use std::process::ExitCode;
 use clap::{CommandFactory, Parser};
 
 use crate::commands::{
-    apply, cert, declare_lost, dev, fetch, import, init, inspect, plan, rebalance, recover, redeal,
-    replace, serve, site_key, status,
+    apply, backup, cert, declare_lost, dev, fetch, import, init, inspect, plan, rebalance, recover,
+    redeal, replace, restore, serve, site_key, status,
 };
 use crate::process::logging::Log;
 use crate::process::{allow_many_open_files, run_on};
@@ -54,6 +54,10 @@ enum Command {
     SiteKey(site_key::Command),
     /// Say that some acceptors' disks are gone for good, so that a waiting cluster can go on
     DeclareLost(declare_lost::Args),
+    /// Bring an encrypted backup up to date while the cluster runs, keep it so, or verify it
+    Backup(backup::Args),
+    /// Fill an empty cluster from a backup, or bring back one prefix in a running one, as of any time
+    Restore(restore::Args),
     /// Salvage a lost cluster's records into a new one, from three or more acceptors' folders
     Recover(recover::Args),
     /// Fill an empty cluster from a running etcd or an earlier blindlog, with its revisions
@@ -96,6 +100,8 @@ fn main() -> ExitCode {
         Command::Cert(command) => run_on(1, cert::run(command)),
         Command::Bench(args) => run_on(1, bench::run(*args)),
         Command::DeclareLost(args) => run_on(1, declare_lost::run(args)),
+        Command::Backup(args) => run_on(8, backup::run(args)),
+        Command::Restore(args) => run_on(8, restore::run(args)),
         Command::Recover(args) => recover::run(args),
         Command::Import(args) => run_on(4, import::run(args)),
         Command::Completions { shell } => print_completions(shell),

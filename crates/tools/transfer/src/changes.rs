@@ -68,6 +68,17 @@ impl Source {
         read_ahead(Box::pin(batches), READ_AHEAD_BYTES)
     }
 
+    /// Like [`Self::changes`], for a blindlog, where one watch reads history as fast as several.
+    pub fn changes_in_one_watch(&self, revision: i64) -> Rows {
+        let source = self.clone();
+        Box::pin(async_stream::try_stream! {
+            let mut watch = Watch::after(&source, revision);
+            loop {
+                yield watch.next().await?;
+            }
+        })
+    }
+
     /// At least one revision, and no more than [`SPAN_REVISIONS`].
     async fn span_after(&self, revision: i64) -> Result<Vec<KeyValue>> {
         let (mut watch, last) = (Watch::after(self, revision), revision + SPAN_REVISIONS);

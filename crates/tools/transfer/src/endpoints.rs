@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use config::Cluster;
+use config::{Cluster, Shard};
 use net::pki;
 use parking_lot::Mutex;
 use records::Rejection;
@@ -76,6 +76,12 @@ impl Endpoints {
         let members = members.collect::<Result<Vec<_>>>()?;
         ensure!(!members.is_empty(), "no endpoint was given");
         Ok(Self { members, turn: AtomicUsize::new(0), has_answered: AtomicBool::new(false) })
+    }
+
+    /// Its keepers, as the cluster's administrator.
+    pub fn of_shard(cluster: &Cluster, shard: &Shard) -> Result<Self> {
+        let keepers = shard.keepers.iter().filter_map(|name| cluster.node(name)?.client.as_ref());
+        Self::new(&Vec::from_iter(keepers), Some(&Tls::of(cluster)))
     }
 
     /// `call` must be safe to repeat. The error holds its last [`Status`].

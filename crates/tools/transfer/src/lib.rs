@@ -13,11 +13,12 @@ mod load;
 mod rows;
 mod source;
 mod target;
+mod writes;
 
 pub use endpoints::Tls;
 pub use etcd_proto::load_state::Phase;
 pub use etcd_proto::{KeyValue, LoadState};
 pub use load::Load;
-pub use rows::{Rows, bytes_of, one_by_one};
+pub use rows::{Rows, bytes_of, one_by_one, read_ahead};
 pub use source::{Source, is_compacted};
 pub use target::Target;

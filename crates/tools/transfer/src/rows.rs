@@ -23,7 +23,7 @@ pub fn one_by_one(rows: Rows) -> BoxStream<'static, Result<KeyValue>> {
 }
 
 /// Reads on while the caller is busy, until `bytes_max` wait, and gives all that waits as one batch.
-pub(crate) fn read_ahead(mut rows: Rows, bytes_max: usize) -> Rows {
+pub fn read_ahead(mut rows: Rows, bytes_max: usize) -> Rows {
     let (room, (sender, mut receiver)) =
         (Arc::new(Semaphore::new(bytes_max)), mpsc::unbounded_channel());
     let mut reader = JoinSet::new();

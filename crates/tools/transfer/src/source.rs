@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use config::Cluster;
+use config::{Cluster, Shard};
 use etcd_proto::kv_client::KvClient;
 use etcd_proto::{RangeRequest, RangeResponse, ResponseHeader};
 use futures_util::future::{ready, try_join_all};
@@ -34,7 +34,9 @@ const PROBES_PER_SHARD: usize = 48;
 #[derive(Clone)]
 pub struct Source {
     pub(crate) endpoints: Arc<Endpoints>,
-    shard: Option<ShardId>,
+    pub(crate) shard: Option<ShardId>,
+    /// Of the records that are fetched, or zero.
+    min_mod_revision: i64,
 }
 
 /// Whether it failed because a revision that it needed has been compacted.
@@ -45,7 +47,11 @@ pub fn is_compacted(error: &anyhow::Error) -> bool {
 
 impl Source {
     pub fn connect(endpoints: &[String], tls: Option<&Tls>) -> Result<Self> {
-        Ok(Self { endpoints: Arc::new(Endpoints::new(endpoints, tls)?), shard: None })
+        Ok(Self {
+            endpoints: Arc::new(Endpoints::new(endpoints, tls)?),
+            shard: None,
+            min_mod_revision: 0,
+        })
     }
 
     /// As its administrator.
@@ -54,9 +60,15 @@ impl Source {
         Self::connect(&addresses, Some(&Tls::of(cluster)))
     }
 
-    /// Sends `blindlog-shard` with every call.
-    pub fn in_shard(&self, shard: ShardId) -> Self {
-        Self { shard: Some(shard), ..self.clone() }
+    /// One shard's keys and revisions, read from its own keepers.
+    pub fn of_shard(cluster: &Cluster, shard: &Shard) -> Result<Self> {
+        let endpoints = Arc::new(Endpoints::of_shard(cluster, shard)?);
+        Ok(Self { endpoints, shard: Some(shard.id), min_mod_revision: 0 })
+    }
+
+    /// Fetches only the records that have changed since `revision`.
+    pub fn newer_than(&self, revision: i64) -> Self {
+        Self { min_mod_revision: revision + 1, ..self.clone() }
     }
 
     /// Of the last change that was acknowledged before the call, or a later one.
@@ -130,7 +142,9 @@ impl Source {
         while !keys.is_empty() {
             let (part, rest) = keys.split_at(at_once.min(keys.len()));
             let end = successor(&part[part.len() - 1].key);
-            match self.range(range(part[0].key.clone(), end, revision)).await {
+            let all = range(part[0].key.clone(), end, revision);
+            match self.range(RangeRequest { min_mod_revision: self.min_mod_revision, ..all }).await
+            {
                 Err(error) if is_too_large(&error) && at_once > 1 => at_once /= 2,
                 found => {
                     page.extend(found?.kvs);

@@ -14,7 +14,7 @@ use paxos::ShardId;
 
 use crate::endpoints::Endpoints;
 use crate::source::range;
-use crate::{KeyValue, Load, LoadState, Phase, Tls};
+use crate::{KeyValue, Load, LoadState, Phase};
 
 #[derive(Clone)]
 pub struct Target {
@@ -26,11 +26,7 @@ pub struct Target {
 
 impl Target {
     pub fn connect(cluster: &Cluster) -> Result<Self> {
-        let shards = cluster.shards().iter().map(|shard| {
-            let keepers =
-                shard.keepers.iter().filter_map(|name| cluster.node(name)?.client.as_ref());
-            Endpoints::new(&Vec::from_iter(keepers), Some(&Tls::of(cluster)))
-        });
+        let shards = cluster.shards().iter().map(|shard| Endpoints::of_shard(cluster, shard));
         let (shard_map, partitioning) = (ShardMap::load(cluster)?, cluster.partitioning);
         Ok(Self { shards: shards.collect::<Result<_>>()?, shard_map, partitioning })
     }

@@ -44,6 +44,7 @@ use crate::connection::Connection;
 use crate::errors;
 use crate::grpc::{self, Outgoing, Requests, Responder};
 use crate::inflow::Inflow;
+use crate::metadata::NamedShard;
 use crate::not_grpc::Fault;
 use crate::pool::{Grant, Pool, Room};
 use crate::receipt::Receipt;
@@ -77,6 +78,8 @@ struct Call {
     /// Whether the client wants to be told that there is no leader.
     requires_leader: bool,
     library: Library,
+    /// If the call names one, its watches concern only that shard's keys.
+    shard: Option<ShardId>,
     outbox: mpsc::Sender<Letter>,
     page_bytes: Room,
     small_page_bytes: Room,
@@ -152,6 +155,7 @@ pub async fn serve(
     let requires_leader = request.headers().get("hasleader").is_some_and(|value| value == "true");
     let library = Library::of(request.headers());
     let reads_status = Fault::reads_status(&request);
+    let shard = NamedShard::of(request.headers());
     let mut stream = Inflow::new(request.into_body());
     match stream.gather_during(api.gate.check(caller, Need::Admission)).await {
         Ok(_) => {}
@@ -169,12 +173,17 @@ pub async fn serve(
             () = connection.keepalive.until_making_way() => {}
         }
     }
+    let shard = match shard.in_cluster(&api.cluster) {
+        Ok(shard) => shard,
+        Err(status) => return grpc::fail(to, status),
+    };
     let Some(mut outgoing) = Outgoing::begin(to, &connection.tables) else { return };
     let (outbox, letters) = mpsc::channel(1);
     let call = Arc::new(Call {
         connection: connection.clone(),
         requires_leader,
         library,
+        shard,
         outbox,
         page_bytes: Pool::new(CALL_PAGE_BYTES).room(quota.client),
         small_page_bytes: Pool::new(CALL_SMALL_PAGE_BYTES).room(quota.client),
@@ -322,6 +331,7 @@ impl Watches {
     /// `None` if the watch has been refused.
     async fn prepare(&mut self, mut watch: WatchCreateRequest) -> Result<Option<Begun>, Status> {
         let call = self.call.clone();
+        watch.names_shard = call.shard.is_some();
         // Every change is held against these, and the message may have any number.
         let is_set = |filter: &i32| watch.filters.contains(filter);
         watch.filters = [FilterType::Noput, FilterType::Nodelete]
@@ -455,7 +465,8 @@ impl Watches {
         if watch.watch_id != 0 && self.by_id.contains_key(&watch.watch_id) {
             return Err("mvcc: duplicate watch ID provided on the WatchStream");
         }
-        let shard = api.shard_map.shard_of_range(&watch.key, &watch.range_end);
+        let shard =
+            self.call.shard.or_else(|| api.shard_map.shard_of_range(&watch.key, &watch.range_end));
         let room = quota.watch(watch.encoded_len());
         Ok((shard.ok_or(SPANS_SHARDS)?, room.ok_or(TOO_MANY)?))
     }

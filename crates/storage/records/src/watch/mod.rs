@@ -17,6 +17,7 @@ use itertools::Itertools;
 use prost::Message;
 use store::{Error, Meter, Metered, Payload, View};
 
+use crate::clock::Clock;
 use crate::response::{self, EVENTS, header, key_value};
 use crate::rows::{Counters, Facts, Latest, Record, Stamp, Version};
 use crate::{Budget, Failure, Rejection, check_range};
@@ -39,6 +40,7 @@ pub struct Change {
     /// `None` for a delete.
     facts: Option<Facts>,
     previous: Option<Stamp>,
+    date_seconds: u64,
     /// `None` if it is still to be read. It is opened only for a watch that it concerns.
     value: Option<Payload>,
 }
@@ -47,6 +49,7 @@ impl Change {
     fn new(stamp: Stamp, version: Version, value: Option<Payload>) -> Self {
         Self {
             previous: version.earlier.newest(),
+            date_seconds: version.written_at_seconds,
             key: version.key,
             stamp,
             facts: version.facts,
@@ -134,9 +137,13 @@ pub fn revision(view: &impl View) -> Result<i64, Failure> {
     Ok(Counters::for_client(view)?.revision)
 }
 
+fn check_branches(view: &impl View, watch: &WatchCreateRequest) -> Result<(), Failure> {
+    if watch.names_shard { Ok(()) } else { check_range(view, &watch.key, &watch.range_end) }
+}
+
 /// The revision of `view` in a header, or a cancellation if `watch` starts before its history.
 pub fn begin(view: &impl View, watch: &WatchCreateRequest) -> Result<WatchResponse, Failure> {
-    check_range(view, &watch.key, &watch.range_end)?;
+    check_branches(view, watch)?;
     let counters = Counters::for_client(view)?;
     let first = if watch.start_revision == 0 { 0 } else { first_revision(view, &counters, watch)? };
     Ok(if watch.start_revision < first {
@@ -179,7 +186,7 @@ fn visit_page(
     page_bytes: usize,
     visit: &mut dyn FnMut(Event) -> Result<(), Rejection>,
 ) -> Result<WatchResponse, Failure> {
-    check_range(view, &watch.key, &watch.range_end)?;
+    check_branches(view, watch)?;
     let counters = Counters::for_client(view)?;
     let page = Page { view, watch, compacted: counters.compacted, page_bytes, visit };
     if let Some(recent) = recent {
@@ -220,6 +227,7 @@ impl<V: View> Page<'_, V> {
         mut last: i64,
     ) -> Result<WatchResponse, Failure> {
         let mut bytes = 0;
+        let reading_at = self.watch.names_shard.then(|| Clock::readings(self.view)).transpose()?;
         for (passed, change) in changes.enumerate() {
             let change = change?;
             let change = change.borrow();
@@ -230,8 +238,11 @@ impl<V: View> Page<'_, V> {
             }
             if change.concerns(self.watch) {
                 // As in etcd, the previous value is left out once its revision is compacted.
-                let event =
+                let mut event =
                     change.event(self.view, self.watch.prev_kv && revision > self.compacted)?;
+                if let Some((kv, reading_at)) = event.kv.as_mut().zip(reading_at.as_ref()) {
+                    kv.written_before = reading_at(change.date_seconds) + 1;
+                }
                 bytes += event_bytes(&event);
                 (self.visit)(event)?;
             }

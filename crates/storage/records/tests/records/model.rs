@@ -91,7 +91,7 @@ impl Model {
         let (key, value) = (put.key.clone(), put.value.clone());
         self.map.insert(
             key.clone(),
-            KeyValue { key, create_revision, mod_revision, version, value, lease: 0 },
+            KeyValue { key, create_revision, mod_revision, version, value, ..Default::default() },
         );
         self.is_changed = true;
         PutResponse { header: self.header(), prev_kv }

@@ -30,8 +30,14 @@ impl LoadStep {
             Self::Row { key, bytes, numbers: [create_revision, mod_revision, version] } => {
                 let value = (version > 0).then(|| value_bytes((mod_revision as usize, bytes)));
                 let (key, value) = (key_bytes(key), value.unwrap_or_default());
-                let kv =
-                    Some(KeyValue { key, create_revision, mod_revision, version, value, lease: 0 });
+                let kv = Some(KeyValue {
+                    key,
+                    create_revision,
+                    mod_revision,
+                    version,
+                    value,
+                    ..Default::default()
+                });
                 let rows = LoadRows { rows: vec![LoadRow { kv, place: 0 }], branches: Vec::new() };
                 if mod_revision <= Self::BASE { Step::Records(rows) } else { Step::Changes(rows) }
             }

@@ -240,7 +240,7 @@ impl Model {
             mod_revision: record.modified,
             version: record.version,
             value: value_bytes(record.value),
-            lease: 0,
+            ..Default::default()
         })
     }
 

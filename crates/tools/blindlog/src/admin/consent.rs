@@ -23,10 +23,16 @@ impl Consent {
             "nothing was changed. With the edits in cluster.toml:{dangers}\nIf that is meant, add \
              --yes. Otherwise correct the file, or undo its edits with `blindlog fetch`"
         );
-        eprint!("With the edits in cluster.toml:{dangers}\nType yes to commit them: ");
-        let answer = stdin().lines().next().transpose()?.unwrap_or_default();
-        self.yes = ["yes", "y"].contains(&answer.trim().to_lowercase().as_str());
-        ensure!(self.yes, "nothing was changed");
+        ask(&format!("With the edits in cluster.toml:{dangers}\nType yes to commit them: "))?;
+        self.yes = true;
         Ok(())
     }
+}
+
+/// Fails unless the operator types yes.
+pub fn ask(question: &str) -> Result<()> {
+    eprint!("{question}");
+    let answer = stdin().lines().next().transpose()?.unwrap_or_default();
+    ensure!(["yes", "y"].contains(&answer.trim().to_lowercase().as_str()), "nothing was changed");
+    Ok(())
 }

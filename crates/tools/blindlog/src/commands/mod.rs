@@ -1,6 +1,7 @@
 //! One module for each command, with its arguments and its `run`.
 
 pub mod apply;
+pub mod backup;
 pub mod cert;
 pub mod declare_lost;
 pub mod dev;
@@ -13,6 +14,7 @@ pub mod rebalance;
 pub mod recover;
 pub mod redeal;
 pub mod replace;
+pub mod restore;
 pub mod serve;
 pub mod site_key;
 pub mod status;

@@ -126,6 +126,10 @@ fn show(census: &Census, file: Option<FileState>, as_json: bool) -> Result<()> {
         }
         report.shards[0].under_way().for_each(|work| say(format!("\nUnder way: {work}.")));
     }
+    let backups = report.shards.iter().filter_map(|it| it.backup);
+    if let Some(backup) = backups.min_by_key(|it| (!it.stale, it.through_ms)) {
+        say(format!("\n{}", backup.describe()));
+    }
     say(format!("\n{}", report.verdict));
     let awaited = report.shards.iter().map(|it| &it.declare_lost).filter(|it| !it.is_empty());
     for names in BTreeSet::from_iter(awaited) {

@@ -7,6 +7,8 @@ use keeper_server::Host;
 use records::History;
 use serde_json::json;
 
+use crate::health::backups::BackupReport;
+
 const INTERVAL: Duration = Duration::from_millis(500);
 
 /// Keeps the keeper's status up to date. It may read the disk, which a call for status must not.
@@ -14,7 +16,12 @@ pub async fn follow(host: Host) {
     loop {
         for (shard, keeper) in host.shards() {
             let store = keeper.look().await.filter(|it| it.has_all_rows());
-            let reading = tokio::task::spawn_blocking(|| History::of(&store?.snapshot()).ok());
+            let reading = tokio::task::spawn_blocking(|| {
+                let snapshot = store?.snapshot();
+                let mut history = json!(History::of(&snapshot).ok()?);
+                history["backup"] = json!(BackupReport::of(&snapshot));
+                Some(history)
+            });
             host.note_history(shard, json!(reading.await.ok().flatten()));
         }
         tokio::time::sleep(INTERVAL).await;

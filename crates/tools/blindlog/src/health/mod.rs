@@ -5,6 +5,7 @@
 //! answers   a shard   all shards  for people and scripts
 //! ```
 
+pub mod backups;
 pub mod census;
 pub mod history;
 pub mod moves;

@@ -13,6 +13,7 @@ use net::pki;
 use paxos::ShardId;
 use serde::{Deserialize, Serialize};
 
+use crate::health::backups::BackupReport;
 use crate::health::census::{Answer, Census};
 use crate::health::moves::MoveUnderWay;
 use crate::health::overview::Overview;
@@ -72,6 +73,7 @@ pub struct ShardReport {
     pub pass: Option<String>,
     pub site_key_change: Option<String>,
     pub history: Option<records::History>,
+    pub backup: Option<BackupReport>,
     /// Its members. During a replacement, two have the same name.
     pub nodes: Vec<MemberReport>,
 }
@@ -172,6 +174,7 @@ impl ShardReport {
             moving,
             pass: survey.describe_pass(),
             history: survey.history(),
+            backup: survey.backup(),
             site_key_change: survey.describe_key_change(),
             nodes: survey.nodes.iter().map(member).collect(),
         }

@@ -8,6 +8,7 @@ use keeper::{AcceptorState, AcceptorStatus, Trouble};
 use paxos::{AcceptorId, Member, Membership};
 use serde::{Deserialize, Serialize};
 
+use crate::health::backups::BackupReport;
 use crate::health::census::{Answer, Census, is_blank};
 
 pub struct Survey<'a> {
@@ -90,9 +91,17 @@ impl<'a> Survey<'a> {
 
     /// As the leader says.
     pub fn history(&self) -> Option<records::History> {
+        serde_json::from_value(self.leaders_history()?).ok()
+    }
+
+    pub fn backup(&self) -> Option<BackupReport> {
+        serde_json::from_value(self.leaders_history()?.get("backup")?.clone()).ok()
+    }
+
+    fn leaders_history(&self) -> Option<serde_json::Value> {
         let (leader, _) = self.leader()?;
         let answer = self.census.answers.iter().find(|it| it.node == *leader)?;
-        serde_json::from_value(answer.about(self.shard.id)?["history"].clone()).ok()
+        Some(answer.about(self.shard.id)?["history"].clone())
     }
 
     /// The leader, if it can commit writes.

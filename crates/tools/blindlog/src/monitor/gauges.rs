@@ -22,6 +22,8 @@ const HELP: &[(&str, &str)] = &[
     ("history_seconds", "How far back in time the shard's revisions can be read."),
     ("history_oldest_revision", "The first revision that can be read."),
     ("history_bytes", "What overwritten and deleted records take."),
+    ("backup_end_seconds", "The time that the backup reaches, since 1970. 0 if there is none."),
+    ("backup_stale", "Whether there is a backup, and it is older than its --stale-after."),
     // Of this node's own shards.
     ("caught_up", "Whether this node leads, stands by or votes, and is not catching up."),
     ("ballot", "The latest leader's ballot. It rises with each election."),
@@ -94,7 +96,12 @@ impl Gauges {
                     ("history_bytes", it.bytes),
                 ]
             });
-            self.set(&[("shard", &shard.id.to_string())], values.into_iter().chain(history));
+            let backup = [
+                ("backup_end_seconds", shard.backup.map_or(0, |it| it.through_ms.0 / 1000)),
+                ("backup_stale", shard.backup.is_some_and(|it| it.stale).into()),
+            ];
+            let values = values.into_iter().chain(history).chain(backup);
+            self.set(&[("shard", &shard.id.to_string())], values);
         }
     }
 

@@ -1,0 +1,37 @@
+//! Remembers how far the newest backup reaches, so that any keeper can tell when it has gone stale.
+
+use bytes::Bytes;
+use etcd_proto::{BackupNote, LoadResponse};
+use prost::Message;
+use store::{Error, Row, Transaction, View};
+
+use crate::rows::inconsistent;
+use crate::{Failure, Rejection, rejection};
+
+/// Opens the command, and is the row's key.
+pub(crate) const BACKUP: u8 = b'n';
+
+/// It changes no record and takes no revision. The reply holds a [`LoadResponse`].
+pub fn note_backup(note: &BackupNote, to: &mut Vec<u8>) {
+    to.push(BACKUP);
+    note.encode_raw(to);
+}
+
+/// A full disk must not stop a backup, so the note is then only read.
+pub(crate) fn execute(command: Bytes, tx: &mut Transaction) -> Result<Bytes, Failure> {
+    let news = BackupNote::decode(command.slice(1..)).or(Err(Rejection::Malformed))?;
+    let mut note = backup_note(tx)?;
+    let log_id = if note.log_id == 0 { news.log_id } else { note.log_id };
+    let next = BackupNote { log_id, ..if news.through_ms == 0 { note } else { news } };
+    if next != note && !tx.is_held() {
+        note = next;
+        tx.put(&[BACKUP], &note.encode_to_vec(), Bytes::new());
+    }
+    Ok(rejection::accept(&LoadResponse { backup: Some(note), ..Default::default() }))
+}
+
+/// All zero if no backup has ever begun.
+pub fn backup_note(view: &impl View) -> Result<BackupNote, Error> {
+    let row = view.get(&[BACKUP])?;
+    BackupNote::decode(row.as_ref().map_or(&[][..], Row::head)).map_err(|_| inconsistent())
+}

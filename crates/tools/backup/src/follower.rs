@@ -1,0 +1,168 @@
+//! A [`Follower`] reads one shard, stores what it finds in packs, and reports each [`Step`].
+
+use std::time::Duration;
+
+use anyhow::Result;
+use bytes::Bytes;
+use futures_util::stream::{self, BoxStream};
+use futures_util::{StreamExt, TryStreamExt};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout_at};
+use transfer::Source;
+
+use crate::entry::{Moment, Progress, Scan};
+use crate::pack::{Contents, Pack, Row};
+use crate::{Archive, Time, spawn};
+
+/// Large enough that S3's time and price for a request hardly count.
+const PACK_BYTES: usize = 8 << 20;
+/// How long a row waits for others to fill its pack.
+const PACK_TIME: Duration = Duration::from_millis(500);
+/// S3 takes some 50 MB/s on each connection.
+const PACKS_AT_ONCE: usize = 12;
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
+
+type Batches = BoxStream<'static, Result<Vec<Row>>>;
+
+pub enum Step {
+    Stored(Pack),
+    ScanEnded(Moment),
+    /// For [`Entry::reach`](crate::Entry::reach).
+    Seen(Moment),
+}
+
+#[derive(Clone)]
+pub struct Follower {
+    pub archive: Archive,
+    /// Of this shard alone.
+    pub source: Source,
+    pub generation: u64,
+    pub shard: usize,
+    pub steps: mpsc::Sender<(usize, Step)>,
+}
+
+impl Follower {
+    /// Ends only by failing.
+    pub async fn run(self, progress: Progress) -> Result<()> {
+        let Progress { revision, dated, through, scan, .. } = progress;
+        let changes = spawn(self.clone().follow(revision, dated.max(through.next())));
+        tokio::try_join!(changes, spawn(self.clone().scan(scan)), self.sample()).map(drop)
+    }
+
+    async fn sample(&self) -> Result<()> {
+        loop {
+            let time = Time::now();
+            self.report(Step::Seen(Moment { time, revision: self.source.revision().await? }))
+                .await?;
+            sleep(SAMPLE_INTERVAL).await;
+        }
+    }
+
+    /// A change was written before it arrived here, and before the second that the keeper names.
+    async fn follow(self, revision: i64, mut dated: Time) -> Result<()> {
+        let changes = self.source.changes_in_one_watch(revision).map_ok(move |changes| {
+            let arrived = Time::now().next();
+            Vec::from_iter(changes.into_iter().map(|change| {
+                let written = Time::default() + Duration::from_secs(change.written_before);
+                dated = dated.max(arrived.min(written));
+                Row::new(change, dated)
+            }))
+        });
+        self.store(changes.boxed(), |_, last| Contents::Changes {
+            last: Moment { time: last.dated, revision: last.mod_revision },
+        })
+        .await
+    }
+
+    async fn scan(self, scan: Option<Scan>) -> Result<()> {
+        let Some(scan) = scan else { return Ok(()) };
+        let entry = scan.start.entry;
+        let records = match scan.held_revision(&scan.next) {
+            0 => self.source.records(scan.next, 0).map_ok(rows).boxed(),
+            _ => difference(self.source.clone(), scan),
+        };
+        // A slice would keep its whole response in memory.
+        let key = |row: &Row| Bytes::copy_from_slice(&row.key);
+        self.store(records, |first, last| Contents::Records {
+            scan: entry,
+            first: key(first),
+            last: key(last),
+        })
+        .await?;
+        let revision = self.source.revision().await?;
+        self.report(Step::ScanEnded(Moment { time: Time::now().next(), revision })).await
+    }
+
+    /// `describe` is given a pack's first and last row.
+    async fn store(&self, rows: Batches, describe: impl Fn(&Row, &Row) -> Contents) -> Result<()> {
+        let write = |rows: Vec<Row>| {
+            let contents = describe(&rows[0], &rows[rows.len() - 1]);
+            spawn(Pack::write(self.archive.clone(), (self.generation, self.shard), contents, rows))
+        };
+        let mut packs = in_packs(rows).map_ok(write).try_buffered(PACKS_AT_ONCE);
+        while let Some(pack) = packs.try_next().await? {
+            self.report(Step::Stored(pack)).await?;
+        }
+        Ok(())
+    }
+
+    async fn report(&self, step: Step) -> Result<()> {
+        Ok(self.steps.send((self.shard, step)).await?)
+    }
+}
+
+fn rows(records: Vec<transfer::KeyValue>) -> Vec<Row> {
+    records.into_iter().map(Row::record).collect()
+}
+
+/// Every key in order, but only the values that the generation lacks.
+fn difference(source: Source, scan: Scan) -> Batches {
+    Box::pin(async_stream::try_stream! {
+        let mut listing = source.keys(scan.next.clone(), 0);
+        while let Some(keys) = listing.try_next().await? {
+            let revision = scan.held_revision(&keys[keys.len() - 1].key);
+            let (held, lacking): (Vec<_>, Vec<_>) =
+                keys.into_iter().partition(|it| it.mod_revision <= revision);
+            let mut held = held.into_iter().map(Row::without_value).peekable();
+            let mut pages = source.newer_than(revision).fetch(stream::iter([Ok(lacking)]).boxed(), 0);
+            while let Some(mut page) = pages.try_next().await?.map(rows) {
+                let last = page[page.len() - 1].key.clone();
+                page.extend(std::iter::from_fn(|| held.next_if(|it| it.key <= last)));
+                page.sort_by(|a, b| a.key.cmp(&b.key));
+                yield page;
+            }
+            yield held.collect();
+        }
+    })
+}
+
+/// Regroups rows into packs, none of them empty. A pack ends only between two revisions.
+fn in_packs(mut batches: Batches) -> Batches {
+    Box::pin(async_stream::try_stream! {
+        let (mut pack, mut bytes, mut due) = (Vec::<Row>::new(), 0, Instant::now());
+        loop {
+            let batch = match pack.is_empty() {
+                true => Ok(batches.try_next().await),
+                false => timeout_at(due, batches.try_next()).await,
+            };
+            let Some(batch) = batch.unwrap_or(Ok(Some(Vec::new())))? else { break };
+            for row in batch {
+                if bytes >= PACK_BYTES && pack[pack.len() - 1].mod_revision != row.mod_revision {
+                    yield std::mem::take(&mut pack);
+                }
+                if pack.is_empty() {
+                    (bytes, due) = (0, Instant::now() + PACK_TIME);
+                }
+                bytes += row.bytes();
+                pack.push(row);
+            }
+            if !pack.is_empty() && due <= Instant::now() {
+                bytes = 0;
+                yield std::mem::take(&mut pack);
+            }
+        }
+        if !pack.is_empty() {
+            yield pack;
+        }
+    })
+}

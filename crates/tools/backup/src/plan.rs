@@ -1,0 +1,134 @@
+//! A [`Plan`] names the packs from which one time is restored. Making it reads only entries.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::TryStreamExt;
+use futures_util::future::try_join_all;
+use tokio::time::sleep;
+
+use crate::archive::is_damage;
+use crate::entry::{Base, Id};
+use crate::pack::Pack;
+use crate::{Archive, Entry, Time};
+
+/// A time so recent may be yet to reach a backup that is being written.
+const LAG_MAX: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+pub struct Plan {
+    pub(crate) archive: Archive,
+    pub(crate) backup: Id,
+    /// All that was acknowledged a moment before this time is restored.
+    pub time: Time,
+    /// Changes that are dated later are left out.
+    pub(crate) limit: Option<Time>,
+    pub(crate) shards: Vec<ShardPlan>,
+}
+
+#[derive(Clone)]
+pub struct ShardPlan {
+    pub base: Base,
+    /// The last that its packs hold.
+    pub revision: i64,
+    /// Newest first, back to the start of the base's generation.
+    pub packs: Vec<Pack>,
+}
+
+impl Plan {
+    /// Without `at`, it restores all that the backup has of each shard.
+    pub async fn make(archive: Archive, at: Option<Time>) -> Result<Self> {
+        let newest = newest(&archive, at).await?;
+        let (spans, place) = (&newest.spans, &archive.place);
+        let Some(time) = at.or(spans.end()) else { bail!("{place} is incomplete. {spans}") };
+        ensure!(spans.contains(time), "{place} cannot restore {time}. {spans}");
+
+        let times = Vec::from_iter(newest.shards.iter().map(|it| at.unwrap_or(it.through)));
+        let tops = times.iter().enumerate().map(async |(shard, &time)| {
+            match newest.shards[shard].base.is_some_and(|it| at.is_none() && it.end.time <= time) {
+                true => Ok(newest.clone()),
+                false => first_through(&archive, &newest, shard, time).await,
+            }
+        });
+        let tops = try_join_all(tops).await?;
+        let shards = gather(&archive, newest.oldest(), &tops, &times).await?;
+        Ok(Self { archive, backup: newest.backup, time, limit: at, shards })
+    }
+}
+
+/// A given time does not depend on what came after it, so damage at the end is passed over then.
+async fn newest(archive: &Archive, at: Option<Time>) -> Result<Entry> {
+    let Some(at) = at else { return archive.newest().await };
+    loop {
+        let newest = match archive.newest().await {
+            Err(error) if is_damage(&error) => {
+                let sound = archive.newest_sound().await?;
+                return sound.filter(|it| it.spans.contains(at)).ok_or(error);
+            }
+            newest => newest?,
+        };
+        let is_recent = (at - LAG_MAX..at + LAG_MAX).contains(&Time::now());
+        if newest.spans.end() >= Some(at) || newest.writer.is_none() || !is_recent {
+            return Ok(newest);
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// The first entry in which `shard` reaches `time`, by bisection. If that one is damaged it gives a
+/// later one, and the way back from there names the damage.
+async fn first_through(
+    archive: &Archive,
+    newest: &Entry,
+    shard: usize,
+    time: Time,
+) -> Result<Entry> {
+    let (mut low, mut high) = (newest.oldest(), newest.clone());
+    while low < high.number {
+        let middle = u64::midpoint(low, high.number);
+        match archive.first_sound((low..=middle).rev()).await? {
+            Some(it) if it.backup != newest.backup => return Err(archive.blame_entry(it.number)),
+            Some(it) if it.shards[shard].through >= time => high = it,
+            _ => low = middle + 1,
+        }
+    }
+    Ok(high)
+}
+
+/// Goes back from each shard's top entry to the newest base that had ended by its time.
+async fn gather(
+    archive: &Archive,
+    oldest: u64,
+    tops: &[Entry],
+    times: &[Time],
+) -> Result<Vec<ShardPlan>> {
+    let last = tops.iter().max_by_key(|it| it.number).context("the backup has no shard")?;
+    let mut entries = pin!(archive.back_from(last, oldest));
+    let (mut bases, mut packs) = (vec![None::<Base>; tops.len()], vec![Vec::new(); tops.len()]);
+    while let Some(entry) = entries.try_next().await? {
+        for (shard, base) in bases.iter_mut().enumerate() {
+            if base.is_none() && entry.number <= tops[shard].number {
+                let found = entry.shards[shard].base;
+                let found = found.context("the backup has a gap there; was its clock set back?")?;
+                *base = Some(found).filter(|it| it.end.time <= times[shard]);
+            }
+        }
+        for pack in entry.packs.into_iter().rev() {
+            let first = bases[pack.shard].map_or(0, |it| it.start.generation);
+            if (first..=tops[pack.shard].number).contains(&entry.number) {
+                packs[pack.shard].push(pack);
+            }
+        }
+        let whole = bases.iter().map(|it| it.filter(|it| it.start.generation >= entry.number));
+        if let Some(bases) = whole.collect::<Option<Vec<_>>>() {
+            let plan = |(shard, (base, packs)): (usize, _)| ShardPlan {
+                base,
+                revision: tops[shard].shards[shard].revision,
+                packs,
+            };
+            return Ok(bases.into_iter().zip(packs).enumerate().map(plan).collect());
+        }
+    }
+    bail!("that time has been pruned")
+}

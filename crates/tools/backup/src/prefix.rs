@@ -1,0 +1,161 @@
+//! A [`Reversal`] makes one prefix of a running cluster what it was at a plan's time.
+//!
+//! It uses ordinary transactions, so records get new revisions and watchers hear of them. Each
+//! requires that its keys are as they were when the operator was asked.
+
+use std::collections::{BTreeMap, HashMap};
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use config::Cluster;
+use etcd_proto::compare::{CompareTarget, TargetUnion};
+use etcd_proto::request_op::Request;
+use etcd_proto::{Compare, DeleteRangeRequest, PutRequest, RequestOp, TxnRequest};
+use futures_util::future::ready;
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use keeper_server::shard_key::ShardMap;
+use transfer::{KeyValue, Source, one_by_one};
+
+use crate::Plan;
+use crate::selection::fingerprint;
+
+/// etcd's limit.
+const OPERATIONS_MAX: usize = 128;
+/// More than a transaction needs for each edit, besides its value and twice its key.
+const EDIT_BYTES: usize = 64;
+const TRANSACTIONS_AT_ONCE: usize = 8;
+
+pub struct Reversal {
+    plan: Plan,
+    prefix: Bytes,
+    cluster: Source,
+    shard_map: ShardMap,
+    /// Each key with its present revision, or 0 if it is absent.
+    to_put: HashMap<Bytes, i64>,
+    to_delete: Vec<(Bytes, i64)>,
+    pub unchanged: usize,
+}
+
+struct Edit {
+    key: Bytes,
+    present_revision: i64,
+    /// `None` deletes it.
+    value: Option<Bytes>,
+}
+
+impl Reversal {
+    /// Changes nothing. It reads all that it will need of the backup, so damage shows here.
+    pub async fn prepare(plan: Plan, cluster: &Cluster, prefix: Bytes) -> Result<Self> {
+        let (shard_map, cluster) = (ShardMap::load(cluster)?, Source::of_cluster(cluster)?);
+        // A slice would keep its whole pack or response in memory.
+        let summary = |it: KeyValue| {
+            (Bytes::copy_from_slice(&it.key), (fingerprint(&it.value), it.mod_revision))
+        };
+        let earlier: Vec<_> =
+            one_by_one(plan.records(&prefix)).map_ok(summary).try_collect().await?;
+        let present = cluster.fetch(keys_under(&cluster, prefix.clone()), 0);
+        let mut present: HashMap<_, _> = one_by_one(present).map_ok(summary).try_collect().await?;
+        let (mut to_put, mut unchanged) = (HashMap::new(), 0);
+        for (key, (value, _)) in earlier {
+            match present.remove(&key) {
+                Some((present_value, _)) if present_value == value => unchanged += 1,
+                other => _ = to_put.insert(key, other.map_or(0, |(_, revision)| revision)),
+            }
+        }
+        let to_delete = present.into_iter().map(|(key, (_, revision))| (key, revision)).collect();
+        Ok(Self { plan, prefix, cluster, shard_map, to_put, to_delete, unchanged })
+    }
+
+    /// How many records it brings back, overwrites and deletes.
+    pub fn counts(&self) -> [usize; 3] {
+        let absent = self.to_put.values().filter(|&&revision| revision == 0).count();
+        [absent, self.to_put.len() - absent, self.to_delete.len()]
+    }
+
+    pub async fn apply(&self) -> Result<()> {
+        let puts = one_by_one(self.plan.records(&self.prefix)).try_filter_map(|record| {
+            let KeyValue { key, value, .. } = record;
+            let present = self.to_put.get(&key).copied();
+            ready(Ok(present.map(|it| Edit { key, present_revision: it, value: Some(value) })))
+        });
+        let deletes = self.to_delete.iter().cloned();
+        let deletes = deletes.map(|(key, it)| Ok(Edit { key, present_revision: it, value: None }));
+        let groups = self.in_groups(puts.chain(stream::iter(deletes)));
+        groups.try_for_each_concurrent(TRANSACTIONS_AT_ONCE, |edits| self.commit(edits)).await
+    }
+
+    /// As few as the shards and the limits on a transaction allow.
+    fn in_groups(
+        &self,
+        mut edits: impl Stream<Item = Result<Edit>> + Unpin,
+    ) -> impl Stream<Item = Result<Vec<Edit>>> {
+        async_stream::try_stream! {
+            let mut groups = BTreeMap::<_, Vec<Edit>>::new();
+            while let Some(edit) = edits.try_next().await? {
+                let group = groups.entry(self.shard_map.shard_of(&edit.key)).or_default();
+                let bytes = group.iter().chain([&edit]).map(Edit::bytes).sum::<usize>();
+                if group.len() == OPERATIONS_MAX || bytes > records::WRITE_BYTES_MAX && !group.is_empty() {
+                    yield std::mem::take(group);
+                }
+                group.push(edit);
+            }
+            for group in groups.into_values() {
+                yield group;
+            }
+        }
+    }
+
+    async fn commit(&self, edits: Vec<Edit>) -> Result<()> {
+        let compare = edits.iter().map(Edit::comparison).collect();
+        let mut txn = TxnRequest { compare, ..Default::default() };
+        // A record at the limit of size leaves no room for its comparison, which then goes first.
+        let mut apart = None;
+        for edit in edits {
+            let fits = edit.bytes() <= records::WRITE_BYTES_MAX;
+            match edit.into_request() {
+                Request::RequestPut(put) if !fits => apart = Some(put),
+                request => txn.success.push(RequestOp { request: Some(request) }),
+            }
+        }
+        ensure!(
+            self.cluster.transact(txn).await?,
+            "a client has written under the prefix meanwhile. Its write was kept, and the restore \
+             is unfinished; run it again"
+        );
+        match apart {
+            Some(put) => self.cluster.put(put).await,
+            None => Ok(()),
+        }
+    }
+}
+
+fn keys_under(cluster: &Source, prefix: Bytes) -> transfer::Rows {
+    let keys = cluster.keys(prefix.clone(), 0).map_ok(move |mut keys| {
+        keys.retain(|it| it.key.starts_with(&prefix));
+        keys
+    });
+    keys.try_take_while(|keys| ready(Ok(!keys.is_empty()))).boxed()
+}
+
+impl Edit {
+    fn bytes(&self) -> usize {
+        EDIT_BYTES + 2 * self.key.len() + self.value.as_ref().map_or(0, Bytes::len)
+    }
+
+    fn comparison(&self) -> Compare {
+        Compare {
+            key: self.key.clone(),
+            target: CompareTarget::Mod.into(),
+            target_union: Some(TargetUnion::ModRevision(self.present_revision)),
+            ..Default::default()
+        }
+    }
+
+    fn into_request(self) -> Request {
+        let Self { key, value, .. } = self;
+        match value {
+            Some(value) => Request::RequestPut(PutRequest { key, value, ..Default::default() }),
+            None => Request::RequestDeleteRange(DeleteRangeRequest { key, ..Default::default() }),
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! A model of a cluster, and a writer that takes its steps in any order and may die at any.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use rand::prelude::*;
+use transfer::KeyValue;
+
+use crate::entry::Moment;
+use crate::pack::{Contents, Pack, Row};
+use crate::prune::prune;
+use crate::{Archive, Entry, Time};
+
+pub type Records = BTreeMap<Bytes, KeyValue>;
+
+pub struct World {
+    pub archive: Archive,
+    pub draft: Entry,
+    pub now: Time,
+    /// Each shard's changes, with their times.
+    logs: Vec<Vec<(Time, KeyValue)>>,
+    rng: StdRng,
+}
+
+impl World {
+    pub async fn new(archive: Archive, seed: u64) -> Self {
+        let shards = 1 + seed as usize % 3;
+        let (draft, logs) = (Entry::first(7, vec![1; shards]), vec![Vec::new(); shards]);
+        let mut world =
+            Self { archive, draft, now: Time(1), logs, rng: StdRng::seed_from_u64(seed) };
+        world.commit().await;
+        world
+    }
+
+    pub fn records_at(&self, shard: usize, time: Time) -> Records {
+        let changes = self.logs[shard].iter().filter(|it| it.0 <= time);
+        let mut records = Records::from_iter(changes.map(|(_, it)| (it.key.clone(), it.clone())));
+        records.retain(|_, it| it.version > 0);
+        records
+    }
+
+    pub fn revision_at(&self, shard: usize, time: Time) -> i64 {
+        self.logs[shard].iter().rfind(|it| it.0 <= time).map_or(1, |it| it.1.mod_revision)
+    }
+
+    pub async fn step(&mut self) {
+        self.now = self.now.next();
+        let shard = self.rng.random_range(0..self.logs.len());
+        match self.rng.random_range(0..100) {
+            0..30 => self.transact(shard),
+            30..50 => self.follow(shard).await,
+            50..72 => self.scan(shard).await,
+            72..87 => _ = self.draft.reach(shard, self.moment(shard)),
+            87..94 => self.commit().await,
+            94 => {
+                self.draft = self.archive.newest().await.unwrap();
+                self.draft.move_on();
+            }
+            95..98 => {
+                self.commit().await;
+                self.draft.skip_to(shard, self.moment(shard).revision);
+                self.commit().await;
+            }
+            98 if self.draft.is_generation_whole() => {
+                self.commit().await;
+                self.draft.begin_generation();
+                self.commit().await;
+            }
+            _ => {
+                self.draft.forget_before(Time(self.rng.random_range(0..self.now.0)));
+                self.commit().await;
+                prune(&self.archive, self.draft.oldest()).await.unwrap();
+            }
+        }
+    }
+
+    pub async fn catch_up(&mut self) {
+        self.now = self.now.next();
+        while !self.draft.has_reached(self.now) {
+            for shard in 0..self.logs.len() {
+                self.follow(shard).await;
+                self.scan(shard).await;
+                self.draft.reach(shard, self.moment(shard));
+            }
+        }
+        self.commit().await;
+    }
+
+    pub async fn commit(&mut self) {
+        self.archive.append(&self.draft).await.unwrap();
+        self.draft.move_on();
+    }
+
+    fn moment(&self, shard: usize) -> Moment {
+        Moment { time: self.now, revision: self.revision_at(shard, self.now) }
+    }
+
+    /// It may delete a key that it has just put.
+    fn transact(&mut self, shard: usize) {
+        let mod_revision = self.moment(shard).revision + 1;
+        let puts = self.rng.random_range(0..4);
+        for number in (0..12).sample(&mut self.rng, puts) {
+            let key = Bytes::from(format!("{}/{number}/{shard}", number % 3));
+            let old = self.records_at(shard, self.now).remove(&key);
+            let (create_revision, version) =
+                old.map_or((mod_revision, 1), |it| (it.create_revision, it.version + 1));
+            let value = format!("secret {mod_revision}").repeat(self.rng.random_range(0..3)).into();
+            let put = KeyValue {
+                key,
+                create_revision,
+                mod_revision,
+                version,
+                value,
+                ..Default::default()
+            };
+            self.logs[shard].push((self.now, put));
+        }
+        let deletes = self.rng.random_range(0..2);
+        for key in self.records_at(shard, self.now).into_keys().sample(&mut self.rng, deletes) {
+            self.logs[shard].push((self.now, KeyValue { key, mod_revision, ..Default::default() }));
+        }
+    }
+
+    async fn follow(&mut self, shard: usize) {
+        let after = self.draft.shards[shard].revision;
+        let wanted = after + 1..=after + self.rng.random_range(1..8);
+        let changes = self.logs[shard].iter().filter(|it| wanted.contains(&it.1.mod_revision));
+        let rows = Vec::from_iter(changes.map(|(time, change)| Row::new(change.clone(), *time)));
+        if let Some(last) =
+            rows.last().map(|it| Moment { time: it.dated, revision: it.mod_revision })
+        {
+            self.store(shard, Contents::Changes { last }, rows).await;
+        }
+    }
+
+    async fn scan(&mut self, shard: usize) {
+        let Some(scan) = self.draft.shards[shard].scan.clone() else { return };
+        let found = self.records_at(shard, self.now).split_off(&scan.next).into_values();
+        let rows = Vec::from_iter(found.take(self.rng.random_range(1..9)).map(|it| {
+            let is_held = it.mod_revision <= scan.held_revision(&it.key);
+            if is_held { Row::without_value(it) } else { Row::record(it) }
+        }));
+        let Some((first, last)) = rows.first().zip(rows.last()) else {
+            return self.draft.end_scan(shard, self.moment(shard));
+        };
+        let (first, last) = (first.key.clone(), last.key.clone());
+        self.store(shard, Contents::Records { scan: scan.start.entry, first, last }, rows).await;
+    }
+
+    async fn store(&mut self, shard: usize, contents: Contents, rows: Vec<Row>) {
+        let home = (self.draft.generation().first, shard);
+        self.draft.add(Pack::write(self.archive.clone(), home, contents, rows).await.unwrap());
+    }
+}

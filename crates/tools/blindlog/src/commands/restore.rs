@@ -1,0 +1,73 @@
+//! `blindlog restore`: fills an empty cluster from a backup, or brings back one prefix in a running one.
+
+use std::io::{IsTerminal, stdin};
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use backup::{Archive, Place, Plan, Reversal, Time};
+use clap::builder::NonEmptyStringValueParser;
+use config::Cluster;
+
+use crate::admin::consent;
+use crate::output::{counted, say};
+
+#[derive(clap::Args)]
+#[command(after_help = "For S3, set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, with AWS_REGION \
+                        or AWS_ENDPOINT_URL.")]
+pub struct Args {
+    /// The cluster.toml of the running cluster to restore into. Without --prefix it must be empty
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The backup: a folder, or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "PLACE")]
+    from: Place,
+    /// The backup's key
+    #[arg(long, value_name = "FILE")]
+    key_file: PathBuf,
+    /// The time to go back to, such as 2027-01-08T14:30:00Z [default: the backup's end]
+    #[arg(long, value_name = "TIME")]
+    at: Option<Time>,
+    /// Make only the keys that begin with this what they were, such as patient/7/
+    #[arg(long, value_parser = NonEmptyStringValueParser::new())]
+    prefix: Option<String>,
+    /// Do not ask before overwriting or deleting records under the prefix
+    #[arg(long, short)]
+    yes: bool,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let cluster = Cluster::load(&args.config)?;
+    let plan = Plan::make(Archive::open(args.from, &args.key_file).await?, args.at).await?;
+    let time = plan.time;
+    let Some(prefix) = args.prefix else {
+        let (records, revision) = backup::restore_all(&plan, &cluster, say).await?;
+        let records = counted(records as usize, "record");
+        say(format!(
+            "Restored {records} as of {time}. The cluster is open to clients, at revision \
+             {revision}.\nBegin a new backup of it, in another place."
+        ));
+        return Ok(());
+    };
+
+    let reversal = Reversal::prepare(plan, &cluster, prefix.clone().into()).await?;
+    let ([absent, changed, newer], unchanged) = (reversal.counts(), reversal.unchanged);
+    ensure!(
+        absent + changed + unchanged > 0,
+        "nothing was changed: the backup has no record under {prefix:?} as of {time}. Check the \
+         prefix, or give an earlier --at"
+    );
+    let summary = format!(
+        "{prefix:?} as of {time}: {absent} brought back, {changed} overwritten, {newer} deleted \
+         and {unchanged} unchanged"
+    );
+    if changed + newer > 0 && !args.yes {
+        ensure!(
+            stdin().is_terminal(),
+            "nothing was changed. This would restore {summary}. If that is meant, add --yes"
+        );
+        consent::ask(&format!("This would restore {summary}.\nType yes to go on: "))?;
+    }
+    reversal.apply().await?;
+    say(format!("Restored {summary}."));
+    Ok(())
+}

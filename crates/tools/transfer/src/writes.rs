@@ -1,0 +1,43 @@
+//! The few writes that backups and restores send to a running blindlog.
+
+use anyhow::{Context, Result};
+use etcd_proto::kv_client::KvClient;
+use etcd_proto::load_request::Step;
+use etcd_proto::loader_client::LoaderClient;
+use etcd_proto::{BackupNote, LoadRequest, PutRequest, TxnRequest};
+
+use crate::Source;
+
+impl Source {
+    /// Returns whether its comparisons held.
+    pub async fn transact(&self, txn: TxnRequest) -> Result<bool> {
+        let request = once(txn);
+        let call = async |channel| KvClient::new(channel).txn(request()).await;
+        Ok(self.endpoints.call(call).await?.into_inner().succeeded)
+    }
+
+    pub async fn put(&self, put: PutRequest) -> Result<()> {
+        let request = once(put);
+        self.endpoints.call(async |it| KvClient::new(it).put(request()).await).await.map(drop)
+    }
+
+    /// Returns the note that the shard has afterwards.
+    pub async fn note_backup(&self, note: BackupNote) -> Result<BackupNote> {
+        let shard = self.shard.unwrap_or_default().0.into();
+        let call = |channel| async move {
+            let request = LoadRequest { shard, run: 0, step: Some(Step::Backup(note)) };
+            LoaderClient::new(channel).load(request).await
+        };
+        self.endpoints.call(call).await?.into_inner().backup.context("the answer has no note")
+    }
+}
+
+/// Makes tries of a write that share one request id, so that it is applied once.
+fn once<T: Clone>(write: T) -> impl Fn() -> tonic::Request<T> {
+    let id = rand::random::<u64>();
+    move || {
+        let mut request = tonic::Request::new(write.clone());
+        request.metadata_mut().insert("blindlog-request-id", id.into());
+        request
+    }
+}

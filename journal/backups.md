@@ -1,0 +1,62 @@
+# Backups
+
+## The problem
+
+Tried as a hospital's operator would, a mistaken delete was beyond undoing after 17 s: the history had passed it. And nothing outlived all the
+machines. `recover` needs three acceptors' folders. The aims were 500 MB/s each way, at most 5 s behind at 40,000 writes/s, and no write held up.
+
+## A client, and not a follower of the log
+
+The first design was a follower of the log without a vote: a checkpoint of rows, the sealed values as they are, then headers as they commit.
+It was not built.
+
+| | a follower of the log | a client, with Range and Watch |
+|---|---|---|
+| Code in the keeper | A new kind of member, with a feed, a pace and rules for releases | Routing by `blindlog-shard`, a date on each change, one row |
+| Can hold up a write | Unless every one of those rules is right | No: a slow watcher already just falls behind |
+| Its format depends on | Rows, batches, headers and sealing, all of which changed in this release | etcd's `KeyValue` |
+| One patient | Replay headers into a store, then read it | Read the indexes of packs |
+| Another number of shards, or no shard key | No | Yes |
+| Cost for each byte | None | The keeper opens it and the backup seals it: two passes of AES-GCM |
+
+Reading and loading are shared with `import`, in `transfer`.
+
+## A copy that needs no history
+
+A snapshot at one revision cannot work at Larkspur's size. 2 TB take 67 minutes at 500 MB/s, and its history of 500 GB lasts 26 minutes at the
+peak. Pinning history for a backup would let it fill the keepers' disks. So the scan reads each page as it is at that moment, while the changes are
+followed from before its start. A key that did not change was read correctly, and any other is among the changes. It also makes a killed scan resumable.
+
+A restore reads changes newest first and takes the first of each key, then the scan for the rest. Replaying forward would write up to three times the
+bytes, and load changes that the scan had already seen. The price is a set of 16-byte fingerprints of the changed keys, and no history in the new cluster.
+
+**A difference** lists every key with its revision, and stores only values newer than what was followed. So the writer never reads its own backup, and
+deletes need no record. Merging the listing with the backup's state would store less, about 1% of a full copy less, but needs that state in order of keys.
+A scan that is itself overtaken leaves a step: below this key, all up to that revision is held. So each try has less to do.
+
+## Which revision is a time
+
+- Sampling the revision gives nothing between two nightly runs, and the commonest need is "run the backup now, and go back to before the mistake".
+- Each version already has a date, for `history_age`, but only in seconds.
+
+So a change is dated by the earlier of its arrival and the end of its second. Both are upper bounds, so a restore never has a later write.
+
+Across shards there is no common order, and making one would stop writes. Each shard is cut by the same time. A new cluster has another shard key, so
+records land in other shards: they keep their numbers, and every shard goes on from the highest revision. A watch that resumes from a lower one is told
+that it is compacted. So the backup need not hold the shard key.
+
+## The chain
+
+Entries are numbered, and created only if absent, which S3 and a hard link both offer. That fences a second writer without a lease or a clock. The wait
+of 5 s only decides which of the two gives way. Each object's AES key is derived from its name and a salt, so nothing opens elsewhere.
+
+The head is there so that a lost newest entry is noticed, and so that nothing needs a listing: a month is 2.6 million entries. A provider that puts
+back an old head and drops what follows cannot be caught from the backup alone.
+
+A cluster that is emptied and restored under the same `cluster.toml` has the same id, and may pass the backup's revision with other changes. Neither
+the id nor the revision shows that. So the shard's note holds a random id of its log.
+
+For erasure, the newest entry has a reserved list, every restore begins at that entry, and this release refuses a backup whose list is not empty.
+One case is left to decide then: with `--at`, damage at the end is passed over, and a later erasure could lie there.
+
+There is no compression: sizes would then tell the provider about the contents.

@@ -3,11 +3,15 @@
 package scenarios
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
@@ -75,4 +79,57 @@ func TestNodesThatStartEmptyTakeTheCommittedQuota(t *testing.T) {
 	d.startEmpty("keeper-2", "keeper-3", "acceptor-3", "acceptor-5")
 	d.kill("keeper-1", "acceptor-7")
 	d.check(ledger.writeAll(d.client(d.admin), time.Minute))
+}
+
+// The limit stops puts at once, but it takes `apply` for it to cost the history.
+func TestALimitThatIsNotAppliedErasesNoHistory(t *testing.T) {
+	t.Parallel()
+	acceptors := []string{"acceptor-1", "acceptor-3", "acceptor-5"}
+	for name, it := range map[string]struct {
+		machines []string
+		line     string
+	}{
+		"keepers-quota":   {allKeepers, `quota_bytes = "1KiB"`},
+		"keepers-reserve": {allKeepers, `reserve_bytes = "100TB"`},
+		"acceptors-quota": {acceptors, `quota_bytes = "1KiB"`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const first = `history_age = "1h"`
+			d := deploy(t, deploymentOptions{tuning: first})
+			client := d.client(d.admin)
+			for range 3 {
+				d.check(d.ledger(1).writeAll(client, time.Minute))
+			}
+			limit := func(text string) string { return strings.Replace(text, first, first+"\n"+it.line, 1) }
+			d.kill(it.machines...)
+			for _, name := range it.machines {
+				d.editFile(d.folder(name, "cluster.toml"), limit)
+			}
+			d.start(it.machines...)
+			await := func(want error, request func(context.Context) error) {
+				indexInsist(t, func(ctx context.Context) error {
+					if err := request(ctx); !errors.Is(err, want) {
+						return fmt.Errorf("got %v, and not %v", err, want)
+					}
+					return nil
+				})
+			}
+			readHistory := func(ctx context.Context) error {
+				_, err := client.Get(ctx, "any", clientv3.WithRev(2))
+				return err
+			}
+			await(rpctypes.ErrNoSpace, func(ctx context.Context) error {
+				_, err := client.Put(ctx, "any", "")
+				return err
+			})
+			time.Sleep(2 * time.Second) // for the sweep
+			await(nil, readHistory)
+			if strings.HasSuffix(name, "quota") {
+				d.edit(limit)
+				d.must("apply", "--yes")
+				await(rpctypes.ErrCompacted, readHistory)
+			}
+		})
+	}
 }

@@ -109,6 +109,13 @@ impl Identity {
         cluster.tuning_of(cluster.node(&self.node.name).unwrap_or(&self.node))
     }
 
+    /// This node's reserve and quota as committed. It has neither until it has heard of a commit.
+    pub fn committed_limits(&self) -> (u64, Option<u64>) {
+        let view = self.view();
+        let own = |it: &Arc<Cluster>| it.tuning_of(it.node(&self.node.name).unwrap_or(&self.node));
+        view.committed().map(own).map_or((0, None), |it| (it.reserve_bytes, it.quota_bytes))
+    }
+
     /// Adds to the directory. All of `heard` must be committed, or established.
     pub fn learn(&self, heard: &Directory) {
         self.view.learn(heard);

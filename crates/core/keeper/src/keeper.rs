@@ -529,6 +529,7 @@ impl Keeper {
             lacks_votes: self.term.as_ref().is_some_and(|term| !term.leader().has_quorum()),
             lacks_space: self.term.is_some() && self.is_low_on_space(),
             low_on_space: self.log.reader().usage().low_on_space,
+            self_imposed: self.log.reader().usage().room.is_self_imposed,
             congested: self.writes.are_congested(now),
             retired: self.is_retired(now),
             done_with: self.writes.done_with(),

@@ -113,6 +113,8 @@ pub struct Heartbeat {
     /// It leads, and rejects writes because it or too many acceptors are low on space.
     pub lacks_space: bool,
     pub low_on_space: bool,
+    /// See [`paxos::Room::is_self_imposed`].
+    pub self_imposed: bool,
     /// Its clients' writes are meeting a queue, so nodes that are catching up should be sent less.
     pub congested: bool,
     /// It is about to go away, and will neither campaign nor relay.

@@ -14,6 +14,9 @@ pub struct Room {
     /// How much more the leader may send, cleaning included. The node keeps a little beyond this,
     /// for what is in flight and for the slot that each new leader must commit.
     pub bytes: u64,
+    /// The disk is low only by a quota or reserve that was never committed. That may stop puts,
+    /// but costs no history.
+    pub is_self_imposed: bool,
 }
 
 impl Room {
@@ -22,6 +25,7 @@ impl Room {
         Self {
             is_critical: self.is_critical || other.is_critical,
             bytes: self.bytes.min(other.bytes),
+            ..Self::default()
         }
     }
 }
@@ -29,6 +33,6 @@ impl Room {
 /// Ample, as a disk is taken to be until it has been measured.
 impl Default for Room {
     fn default() -> Self {
-        Self { is_critical: false, bytes: u64::MAX }
+        Self { is_critical: false, bytes: u64::MAX, is_self_imposed: false }
     }
 }

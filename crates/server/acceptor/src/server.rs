@@ -94,6 +94,7 @@ pub async fn start(cluster: Cluster, name: &str) -> anyhow::Result<Running> {
     let (identity, servers) = (Identity::load(&cluster, name)?, Servers::default());
     let reserve_bytes = cluster.tuning_of(identity.node()).reserve_bytes;
     let account = Account::with_ballast(&cluster.data_dir(name), reserve_bytes);
+    account.note_committed_limits(identity.committed_limits());
     let listener = net::listen(&identity, status_of(&identity, &servers, &account)).await?;
     let ((faults, fault), (demand, demands)) =
         (unbounded_channel(), tokio::sync::mpsc::channel(cluster.shards().len()));
@@ -166,6 +167,7 @@ impl Host {
         loop {
             let view = views.borrow_and_update().clone();
             self.account.raise_quota(self.identity.tuning().quota_bytes);
+            self.account.note_committed_limits(self.identity.committed_limits());
             for (&shard, server) in &*self.servers.lock() {
                 // A learner that waits for its next turn keeps what it has been sent.
                 let (table, own) = (view.latest().membership(shard), self.identity.node().member());

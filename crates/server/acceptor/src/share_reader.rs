@@ -88,6 +88,7 @@ impl Space {
             room: paxos::Room {
                 is_critical: spare_bytes < reserve_bytes / 2,
                 bytes: free_bytes.saturating_sub(reserve_bytes / 4),
+                is_self_imposed: false,
             },
             room_bytes: free_bytes.saturating_sub(reserve_bytes / 8),
             learner_room_bytes: spare_bytes.saturating_sub(reserve_bytes + reserve_bytes / 4),

@@ -306,8 +306,12 @@ impl Storage {
         let (free_bytes, ballast) = (self.disk.free_bytes()?, self.account.ballast());
         ballast.refill(free_bytes);
         let last_bytes = (free_bytes + ballast.bytes()).saturating_sub(self.padding_bytes());
-        let space =
+        let mut space =
             Space { last_bytes, ..Space::new(reserve_bytes, quota_bytes, free_bytes, total) };
+        space.room.is_self_imposed = space.is_low
+            && self.account.committed_limits().is_some_and(|it| {
+                !Space::new(it.reserve_bytes, it.quota_bytes, free_bytes, total).is_low
+            });
         match (self.share_reader.set_space(space).is_low, space.is_low) {
             (false, true) => tracing::warn!("low on space: {} bytes are left", space.room_bytes),
             (true, false) => tracing::info!("no longer low on space"),

@@ -81,6 +81,7 @@ pub async fn prepare<M: StateMachine>(
     identity.check_life().await?;
     let reserve_bytes = cluster.tuning_of(identity.node()).reserve_bytes;
     let account = store::Account::with_ballast(&cluster.data_dir(name), reserve_bytes);
+    account.note_committed_limits(identity.committed_limits());
     let host = Host(Arc::new(Shared {
         account: account.clone(),
         shards: RwLock::default(),

@@ -48,6 +48,7 @@ impl ShardFactory {
         let mut views = self.host.identity().views();
         loop {
             self.account.raise_quota(self.host.identity().tuning().quota_bytes);
+            self.account.note_committed_limits(self.host.identity().committed_limits());
             views.changed().await.expect("the identity has the sender");
         }
     }

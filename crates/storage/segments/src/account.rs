@@ -16,6 +16,13 @@ pub struct Account {
     claims: Arc<Mutex<BTreeMap<u64, Claim>>>,
     ballast: Arc<Ballast>,
     largest_quota_bytes: Arc<AtomicU64>,
+    committed: Arc<Mutex<Option<Limits>>>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    pub reserve_bytes: u64,
+    pub quota_bytes: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -47,6 +54,16 @@ impl Account {
     /// once. A smaller one waits for a restart, when [`Claim::opened_bytes`] leaves room to delete.
     pub fn raise_quota(&self, quota_bytes: Option<u64>) {
         self.largest_quota_bytes.fetch_max(quota_bytes.unwrap_or(u64::MAX), Relaxed);
+    }
+
+    /// A node runs by the limits in its own file, which may be an edit that is never applied.
+    pub fn note_committed_limits(&self, (reserve_bytes, quota_bytes): (u64, Option<u64>)) {
+        *self.committed.lock() = Some(Limits { reserve_bytes, quota_bytes });
+    }
+
+    /// None if the logs' own limits are the committed ones.
+    pub fn committed_limits(&self) -> Option<Limits> {
+        *self.committed.lock()
     }
 
     /// For a log that was opened with `quota_bytes`.

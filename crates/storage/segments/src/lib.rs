@@ -70,7 +70,7 @@ mod writer;
 use std::io;
 use std::ops::Range;
 
-pub use account::{Account, Claim};
+pub use account::{Account, Claim, Limits};
 pub use ballast::{BALLAST_FILE, Ballast};
 pub use bookmark::{Bookmark, Unscrubbed};
 pub use carve::{Piece, PieceKind, carve};

@@ -89,7 +89,10 @@ mod tests {
     fn all_shards_together_spend_what_one_would() {
         let spent_by = |shards: u64| {
             let mut budget = PassBudget::new(1 << 30, shards);
-            budget.begin_run(Room { is_critical: true, bytes: 1 << 28 }, Some((Slot(1), 1.0)));
+            budget.begin_run(
+                Room { is_critical: true, bytes: 1 << 28, ..Room::default() },
+                Some((Slot(1), 1.0)),
+            );
             let mut spent_bytes = 0;
             while !budget.holds(Writer::Clients) && spent_bytes < 1 << 30 {
                 budget.spend(Writer::Clients, 1000);
@@ -106,7 +109,7 @@ mod tests {
         let (mut let_in_at, mut spent_bytes) = (0, 0);
         for percent in 0..=100 {
             let pass = Some((Slot(1), f64::from(percent) / 100.0));
-            budget.begin_run(Room { is_critical: true, bytes: 1 << 28 }, pass);
+            budget.begin_run(Room { is_critical: true, bytes: 1 << 28, ..Room::default() }, pass);
             while !budget.holds(Writer::Clients) {
                 budget.spend(Writer::Clients, 1 << 20);
                 (let_in_at, spent_bytes) = (percent, spent_bytes + (1 << 20));

@@ -17,7 +17,7 @@ use std::path::Path;
 
 use config::Tuning;
 use paxos::Room;
-use segments::{Account, Claim};
+use segments::{Account, Claim, Limits};
 
 use crate::Options;
 
@@ -66,15 +66,21 @@ impl Space {
         let Options { reserve_bytes: reserve, quota_bytes, value_file_bytes, .. } = *options;
         let Claim { used_bytes: used, owed_bytes: owed, .. } = total;
         let quota = options.account.raised_quota(quota_bytes).unwrap_or(u64::MAX);
+        // Each table of an index stays open, so descriptors are a kind of space too.
+        let is_low = |reserve: u64, quota: u64| {
+            free_bytes < reserve + owed || used > quota || descriptors::are_short()
+        };
+        let is_within = |it: Limits| !is_low(it.reserve_bytes, it.quota_bytes.unwrap_or(u64::MAX));
         Self {
             ample_bytes: ample_bytes(reserve, quota, value_file_bytes, free_bytes, total),
             last_bytes: free_bytes.saturating_sub(reserve / 16),
-            // Each table of an index stays open, so descriptors are a kind of space too.
-            is_low: free_bytes < reserve + owed || used > quota || descriptors::are_short(),
+            is_low: is_low(reserve, quota),
             room: Room {
                 is_critical: free_bytes < reserve / 2 + owed
                     || used > quota.saturating_add(reserve / 2),
                 bytes: free_bytes.saturating_sub(reserve / 8),
+                is_self_imposed: is_low(reserve, quota)
+                    && options.account.committed_limits().is_some_and(is_within),
             },
         }
     }

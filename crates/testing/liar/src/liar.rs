@@ -335,7 +335,8 @@ impl Liar {
             (Lag, Reply::Accepted { matched, .. }) => *matched = Slot(*matched - Slot(50)),
             (LowOnSpace, Reply::Confirmed(_, confirmed)) => {
                 confirmed.low_on_space = true;
-                confirmed.room = paxos::Room { is_critical: true, bytes: 0 };
+                confirmed.room =
+                    paxos::Room { is_critical: true, bytes: 0, is_self_imposed: false };
             }
             (Damaged, Reply::Confirmed(_, confirmed)) => {
                 let mut any = || Slot(rng.random_range(0..=self.memory.end.0));

@@ -1,7 +1,8 @@
 //! Decides when a [`Shortage`] of space costs the history, which nothing brings back.
 //!
 //! Puts stop whenever the next slot would need a disk that is low. That is also so for a moment
-//! while an acceptor with room restarts, or until a standby with room has taken over.
+//! while an acceptor with room restarts, or until a standby with room has taken over. And it is so by
+//! a limit that is only in a node's own file, which nobody has agreed to.
 
 use std::time::Duration;
 
@@ -26,6 +27,7 @@ pub(super) struct Shortage {
 impl Shortage {
     /// `stops_puts` is whether there is a shortage now.
     pub fn costs_history(&mut self, stops_puts: bool, leader: &Leader, cx: &Context) -> bool {
+        let stops_puts = stops_puts && (leader.is_low_as_committed() || is_keeper_low(cx));
         let is_hopeless = stops_puts
             && (leader.every_quorum_is_low_on_space() || every_keeper_is_low(leader, cx));
         self.has_waited(stops_puts && !is_hopeless, cx.now) || is_hopeless
@@ -40,6 +42,14 @@ impl Shortage {
         }
         self.waited_at.is_some_and(|at| now - at < MEMORY)
     }
+}
+
+/// By the committed limits alone. A standby that has room by those would have taken over.
+fn is_keeper_low(cx: &Context) -> bool {
+    let usage = cx.log.reader().usage();
+    let is_self_imposed =
+        usage.room.is_self_imposed || cx.peers.others(cx.now).any(|(_, it)| it.self_imposed);
+    usage.low_on_space && !is_self_imposed
 }
 
 fn every_keeper_is_low(leader: &Leader, cx: &Context) -> bool {

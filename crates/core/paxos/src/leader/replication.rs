@@ -108,9 +108,14 @@ impl Leader {
         self.links().any(|link| link.low_on_space) && !self.is_quorum(|link| !link.low_on_space)
     }
 
+    /// Whether that is so by the committed limits alone.
+    pub fn is_low_as_committed(&self) -> bool {
+        self.links().any(is_low_as_committed) && !self.is_quorum(|link| !is_low_as_committed(link))
+    }
+
     /// Whether that would be so even if every acceptor that is away came back with room.
     pub fn every_quorum_is_low_on_space(&self) -> bool {
-        let is_low = |id| self.links().any(|link| link.id == id && link.low_on_space);
+        let is_low = |id| self.links().any(|link| link.id == id && is_low_as_committed(link));
         let others = self.membership.positions().map(|(id, _)| id).filter(|&id| !is_low(id));
         self.membership.votes(others) < self.quorums.accept()
     }
@@ -134,6 +139,7 @@ impl Leader {
             is_critical: self.reached_by(votes, |link| room(link).map(|it| !it.is_critical))
                 == Some(false),
             bytes: self.reached_by(votes, |link| Some(room(link)?.bytes)).unwrap_or(u64::MAX),
+            ..Room::default()
         }
     }
 
@@ -235,4 +241,8 @@ impl Leader {
             "a foreign share for acceptor {id}"
         );
     }
+}
+
+fn is_low_as_committed(link: &Link) -> bool {
+    link.low_on_space && !link.room.is_self_imposed
 }

@@ -46,8 +46,15 @@ It asks whenever a limit gets tighter, and not only if the limit bites today: th
 That is the plain meaning of the edit, it is often urgent, and it discards nothing. Wrong addresses can stop writes too, and are not asked about, since
 nothing tells them from right ones.
 
-Still open: a node takes its quota and reserve from its own file when it starts, committed or not, and a node that is low on space can cost the history.
-The fault tests set one node's quota that way. So `"500MB"` in a file that was never applied is not asked about.
+A node takes its quota and reserve from its own file when it starts, committed or not. So `"500MB"` in an edit that was never applied used to cost the history, unasked.
+
+| option | |
+|---|---|
+| Ignore a tighter limit until it is committed | A node could not be kept off a shared disk without a quorum. Some twenty fault tests set one node's quota by its file. |
+| The leader checks whether any quota is committed | It cannot tell a full disk from a raised reserve. |
+| **The node says that it is low only by its own limits** | Chosen. It stops puts as before, and counts as having room when the leader decides about history. |
+
+A node that has heard of no commit takes every limit for its own. A leader that is truly low keeps the history while a standby is low only by an edit, since that one would have taken over.
 
 ## How much history
 

@@ -95,11 +95,12 @@ func (n *Node) DiskBytes() (total int64) {
 	return total
 }
 
-// FilesHolding names those of the nodes' files and logs in which the bytes occur.
+// FilesHolding names those of the nodes' files and logs in which the bytes occur, in the clear or
+// encrypted under a keeper's own keys.
 func (nodes Nodes) FilesHolding(needle []byte) (paths []string) {
 	for _, n := range nodes {
 		for _, file := range append(n.Files(), File{Path: n.Log()}) {
-			if content, _ := os.ReadFile(file.Path); bytes.Contains(content, needle) {
+			if bytes.Contains(ReadDecrypted(file.Path), needle) {
 				paths = append(paths, file.Path)
 			}
 		}

@@ -43,8 +43,7 @@ func revealWith(t *trial.Trial, config string, arguments ...string) (found bool)
 	output, err := exec.Command(cluster.Binary(), append([]string{"recover", "--config", config, "--into", into}, arguments...)...).CombinedOutput()
 	t.Note("recover (%v): %.300q", err, output)
 	_ = filepath.WalkDir(into, func(path string, _ fs.DirEntry, _ error) error {
-		content, _ := os.ReadFile(path) // a folder has none
-		found = found || bytes.Contains(content, []byte(load.ValueMark))
+		found = found || bytes.Contains(cluster.ReadDecrypted(path), []byte(load.ValueMark))
 		return nil
 	})
 	return found

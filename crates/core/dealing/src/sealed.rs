@@ -11,7 +11,7 @@
 //! With `shamir` the other anchors are zeros under the same key, so dealing needs that key. A keeper
 //! deals by address, without the row, when it refills an acceptor. So there the key stays with the value.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use bytes::{Buf, BufMut, Bytes};
@@ -156,6 +156,16 @@ impl Sealed {
 
     pub fn is_well_formed(bytes: &[u8]) -> bool {
         Parts::of(bytes).is_some()
+    }
+
+    /// Whether `bytes` begin as a sealed value does, whatever a keeper has stored after it.
+    pub fn has_magic(bytes: &[u8]) -> bool {
+        bytes.starts_with(MAGIC)
+    }
+
+    /// Where the key lies in `bytes`, if they are a sealed value that has it.
+    pub fn place_of_key(bytes: &[u8]) -> Option<Range<usize>> {
+        Parts::of(bytes)?.key.map(|key| PREFIX_BYTES..PREFIX_BYTES + key.len())
     }
 
     pub fn as_bytes(&self) -> &Bytes {

@@ -49,6 +49,9 @@ pub struct Status {
     pub disk_bytes: u64,
     /// Whether this keeper's disk is nearly full or, if it leads, too many acceptors' are.
     pub low_on_space: bool,
+    /// See [`store::Usage::clear_bytes`].
+    #[serde(default)]
+    pub clear_bytes: u64,
     /// Whether it takes no more entries or values, for lack of space.
     #[serde(default)]
     pub awaits_room: bool,

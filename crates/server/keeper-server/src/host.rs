@@ -23,7 +23,9 @@ use crate::calls::{self, Answerer, Forwarder};
 use crate::confirmations::Confirmations;
 use crate::machine::{self, Command, Configured, Outdated};
 use crate::manager::{ShardFactory, ShardManager};
-use crate::{Handle, WriteResult, admin, announcer, await_configuration, await_life, balance};
+use crate::{
+    Handle, WriteResult, admin, announcer, await_configuration, await_life, balance, disk_key,
+};
 use crate::{begun, liars, signing_key, site_key};
 
 /// Its log decides the configuration. The others copy it.
@@ -58,7 +60,8 @@ pub async fn start<M: StateMachine>(
     name: &str,
     machine: impl Fn(&Identity) -> M + Send + Sync + 'static,
 ) -> anyhow::Result<Host> {
-    let (host, opening) = prepare(cluster, name, machine).await?;
+    let disk_key = disk_key::Source::default_of(&cluster, name);
+    let (host, opening) = prepare(cluster, name, disk_key, machine).await?;
     opening.await?;
     Ok(host)
 }
@@ -67,6 +70,7 @@ pub async fn start<M: StateMachine>(
 pub async fn prepare<M: StateMachine>(
     cluster: Cluster,
     name: &str,
+    disk_key: disk_key::Source,
     machine: impl Fn(&Identity) -> M + Send + Sync + 'static,
 ) -> anyhow::Result<(Host, impl Future<Output = anyhow::Result<()>>)> {
     (cluster.node(name).filter(|node| node.role == Role::Keeper))
@@ -79,6 +83,9 @@ pub async fn prepare<M: StateMachine>(
             .with_context(|| cluster.path().display().to_string())?;
     }
     identity.check_life().await?;
+    let (file, keeper) = (cluster.clone(), name.to_owned());
+    let unlock = move || disk_key::unlock(&file, &keeper, &disk_key);
+    let keyring = tokio::task::spawn_blocking(unlock).await??;
     let reserve_bytes = cluster.tuning_of(identity.node()).reserve_bytes;
     let account = store::Account::with_ballast(&cluster.data_dir(name), reserve_bytes);
     account.note_committed_limits(identity.committed_limits());
@@ -103,8 +110,15 @@ pub async fn prepare<M: StateMachine>(
     let cache = store::Cache::new(identity.view().latest().tuning.cache_bytes);
     let machine =
         Box::new(move || Arc::new(Configured(machine(&identity))) as Arc<dyn StateMachine>);
-    let factory =
-        ShardFactory { host: host.clone(), listener, signing_key, cache, account, machine };
+    let factory = ShardFactory {
+        host: host.clone(),
+        listener,
+        signing_key,
+        keyring,
+        cache,
+        account,
+        machine,
+    };
     Ok((host, open_shards(cluster, Arc::new(factory), calls)))
 }
 

@@ -10,6 +10,7 @@ mod balance;
 pub mod begun;
 mod calls;
 mod confirmations;
+pub mod disk_key;
 mod driver;
 mod host;
 mod inquiry;

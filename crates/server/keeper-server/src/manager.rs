@@ -20,6 +20,7 @@ pub(crate) struct ShardFactory {
     pub host: Host,
     pub listener: net::Listener,
     pub signing_key: Arc<SigningKey>,
+    pub keyring: store::Keyring,
     pub cache: store::Cache,
     pub account: store::Account,
     pub machine: Box<dyn Fn() -> Arc<dyn StateMachine> + Send + Sync>,
@@ -151,6 +152,7 @@ impl ShardManager {
             store: store::Options {
                 shards,
                 sealer: dealing::Sealer::new(cluster.sharing, cluster.quorums()),
+                keyring: self.factory.keyring.clone(),
                 derive: machine.derive(),
                 ..store::Options::new(cluster.id, shard, &tuning)
             }

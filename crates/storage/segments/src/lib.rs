@@ -14,7 +14,8 @@
 //! SALT.v1.journal                copies of what the tail and a [`Companion`] got since their last sync
 //! ```
 //!
-//! Every header and table carries a MAC under its file's random [`Salt`].
+//! Every header and table carries a MAC under its file's random [`Salt`]. A log that has a [`Keyring`]
+//! writes `v3` segments, whose payloads are encrypted.
 //!
 //! # Recovery
 //!
@@ -34,6 +35,7 @@
 //! | Missing first segment | The span starts later than the caller expects | Damaged, after [`Log::expect_from`] |
 //! | Missing middle segment | A gap between names | Its entries are damaged; see [`Reader::gaps`] |
 //! | Missing last segment | No tail | Ends earlier, like an old copy of the folder |
+//! | An entry whose key is not in the keyring | It does not decrypt | That entry is damaged |
 //! | Segment of another format version | Its name | [`Error::Foreign`]; changes nothing |
 //! | Another file's contents under a segment's name | No entry has its number and place | Its entries are damaged |
 //! | A recycled file's old entries, beyond the new | Their MACs are for another file | Ends before them |
@@ -53,9 +55,11 @@ mod bookmark;
 mod carve;
 mod catalog;
 mod disk;
+mod encrypted;
 mod frame;
 mod inodes;
 mod journal;
+mod keyring;
 mod log;
 mod name;
 mod reader;
@@ -78,6 +82,7 @@ pub use carve::{Piece, PieceKind, carve};
 pub use disk::MemoryDisk;
 pub use disk::{Disk, File, RealDisk, WriteBuffer};
 pub use journal::{Companion, as_replayed, is_journal, replay};
+pub use keyring::{Cipher, CipherId, KeyBytes, Keyring};
 pub use log::{Log, Options};
 pub use name::check_name;
 pub use reader::{Found, Reader};

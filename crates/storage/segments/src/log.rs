@@ -12,7 +12,7 @@ use crate::journal::{self, Companion, Journal, Sizes};
 use crate::name::Name;
 use crate::recover::Recovered;
 use crate::seal::{add_table, settle, write_copy};
-use crate::{Disk, Error, FileWriter, Reader, Reclaimer, Result, Salt};
+use crate::{Disk, Error, FileWriter, Keyring, Reader, Reclaimer, Result, Salt};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -43,16 +43,25 @@ pub struct Log {
 impl Log {
     /// Recovers the log, reading only its tail. All that it then holds is durable.
     pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
+        Self::open_with(disk, options, None)
+    }
+
+    /// With a keyring it encrypts all that it writes. See [`Reclaimer::encrypt`] for older segments.
+    pub fn open_with(
+        disk: Arc<dyn Disk>,
+        options: Options,
+        keyring: Option<Keyring>,
+    ) -> Result<Self> {
         journal::replay(&*disk)?;
         let segment_bytes = options.segment_bytes.min(PAYLOAD_BYTES_MAX as u64);
         let mut recovered = Recovered::read_durably(&*disk)?;
-        let (tail, file) = recovered.repair(&*disk)?;
+        let (tail, file) = recovered.repair(&*disk, keyring.is_some())?;
         recovered.catalog.next_serial = tail.serial + 1;
         let span = recovered.catalog.span.clone();
         Ok(Self {
             writer: FileWriter::new(&*disk, file)?,
             sizes: Sizes::new(segment_bytes, disk.block_bytes()),
-            reader: Reader { disk, catalog: Arc::new(Mutex::new(recovered.catalog)) },
+            reader: Reader { disk, catalog: Arc::new(Mutex::new(recovered.catalog)), keyring },
             segment_bytes,
             tail,
             unsynced: Vec::new(),
@@ -104,9 +113,11 @@ impl Log {
         companion: Option<Companion>,
     ) -> Result<()> {
         self.change(|log| {
-            let pieces = entries.iter().flat_map(|entry| entry.as_ref());
-            let bytes =
-                entries.len() * HEADER_BYTES + pieces.map(|it| it.as_ref().len()).sum::<usize>();
+            let frame_bytes = |pieces: &[Piece]| {
+                HEADER_BYTES
+                    + log.reader.stored_bytes(pieces.iter().map(|it| it.as_ref().len()).sum())
+            };
+            let bytes: usize = entries.iter().map(|entry| frame_bytes(entry.as_ref())).sum();
             let has_values =
                 companion.as_ref().is_some_and(|it| !it.writer.uncommitted().is_empty());
             if bytes == 0 && !has_values && !log.is_journal_stale {
@@ -243,6 +254,13 @@ impl Log {
     }
 
     fn put(&mut self, pieces: &[impl AsRef<[u8]>]) -> Result<()> {
+        match self.reader.encrypt(self.span().end, pieces)? {
+            Some(encrypted) => self.put_frame(&[encrypted]),
+            None => self.put_frame(pieces),
+        }
+    }
+
+    fn put_frame(&mut self, pieces: &[impl AsRef<[u8]>]) -> Result<()> {
         let (offset, number) = (self.writer.offset(), self.span().end);
         self.writer.put(&frame::header(self.tail.spot(offset), number, self.span.end, pieces))?;
         pieces.iter().try_for_each(|piece| self.writer.put(piece.as_ref()))?;
@@ -300,7 +318,7 @@ impl Log {
         let segment = settle(&*disk, segment)?.expect("the tail has entries");
 
         let (serial, salt) = (self.take_serial(), Salt::draw(&*disk)?);
-        self.tail = Name { first: end, end: None, serial, salt };
+        self.tail = Name { first: end, end: None, serial, salt, ..self.tail };
         self.writer.switch_to(disk.create(&self.tail.to_string(), self.segment_bytes)?);
         self.tail_has_past = true;
         disk.sync_names()?;

@@ -9,6 +9,7 @@ const EXTENSION: &str = ".segment";
 
 /// Kept in the name, where a flipped bit cannot pass for another version.
 const VERSION: &str = "v2";
+const ENCRYPTED_VERSION: &str = "v3";
 
 /// Far beyond any real log, and far enough from overflow.
 const NUMBER_MAX: u64 = u64::MAX / 2;
@@ -21,6 +22,7 @@ pub struct Name {
     /// Counts the files of the log, and stays the same when one is renamed.
     pub serial: u64,
     pub salt: Salt,
+    pub is_encrypted: bool,
 }
 
 /// Fails if this is the name of a segment in another format.
@@ -41,7 +43,8 @@ impl Name {
                 digits => Some(number(digits)?),
             };
             let (serial, salt) = (number(rest.next()?)?, Salt::from_hex(rest.next()?)?);
-            Some(Self { first: number(first)?, end, serial, salt })
+            let is_encrypted = rest.next()? == ENCRYPTED_VERSION;
+            Some(Self { first: number(first)?, end, serial, salt, is_encrypted })
         };
         match name() {
             Some(name) if name.to_string() == text => Ok(Some(name)),
@@ -56,8 +59,9 @@ impl Name {
 
 impl fmt::Display for Name {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { first, end, serial, salt } = self;
-        let rest = format!("{serial}.{}.{VERSION}{EXTENSION}", salt.to_hex());
+        let Self { first, end, serial, salt, is_encrypted } = self;
+        let version = if *is_encrypted { ENCRYPTED_VERSION } else { VERSION };
+        let rest = format!("{serial}.{}.{version}{EXTENSION}", salt.to_hex());
         match end {
             Some(end) => write!(f, "{first:016}-{end:016}.{rest}"),
             None => write!(f, "{first:016}-open.{rest}"),

@@ -12,12 +12,13 @@ use crate::frame::{self, HEADER_BYTES};
 use crate::name::Name;
 use crate::recover::Recovered;
 use crate::table::Table;
-use crate::{Disk, Error, File, Result};
+use crate::{Disk, Error, File, Keyring, Result, encrypted};
 
 #[derive(Clone)]
 pub struct Reader {
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) catalog: Arc<Mutex<Catalog>>,
+    pub(crate) keyring: Option<Keyring>,
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -43,8 +44,13 @@ struct Place {
     end_offset: u32,
 }
 
-/// A file, and where in it some bytes begin.
-type Part = (Arc<dyn File>, u64);
+/// What must be read for a part of an entry.
+struct Part {
+    file: Arc<dyn File>,
+    start: u64,
+    length: usize,
+    is_encrypted: bool,
+}
 
 impl Found {
     pub fn entries(&self) -> Range<u64> {
@@ -58,9 +64,13 @@ impl Found {
 impl Reader {
     /// Reads a folder as [`Log::open`](crate::Log::open) would find it, and changes nothing.
     pub fn open(disk: Arc<dyn Disk>) -> Result<Self> {
+        Self::open_with(disk, None)
+    }
+
+    pub fn open_with(disk: Arc<dyn Disk>, keyring: Option<Keyring>) -> Result<Self> {
         let disk = crate::as_replayed(disk)?;
         let recovered = Recovered::read(&*disk)?;
-        Ok(Self { disk, catalog: Arc::new(Mutex::new(recovered.catalog)) })
+        Ok(Self { disk, catalog: Arc::new(Mutex::new(recovered.catalog)), keyring })
     }
 
     pub fn span(&self) -> Range<u64> {
@@ -69,6 +79,12 @@ impl Reader {
 
     pub fn bytes_on_disk(&self) -> u64 {
         self.catalog.lock().bytes_on_disk()
+    }
+
+    /// Of the segments that are not encrypted.
+    pub fn clear_bytes(&self) -> u64 {
+        let catalog = self.catalog.lock();
+        catalog.sealed().iter().filter(|it| !it.name.is_encrypted).map(|it| it.bytes).sum()
     }
 
     /// The entries of missing segments, ascending. This reads nothing.
@@ -104,10 +120,14 @@ impl Reader {
     /// Reads part of an entry, unchecked: the caller must have a checksum of its own.
     pub fn read_part(&self, number: u64, offset: usize, length: usize) -> Result<Bytes> {
         let read = || {
-            let part = self.find_part(number, offset, length)?.and_then(|(file, start)| {
-                file.read_at(start, length).ok().filter(|part| part.len() == length)
-            });
-            Ok(part.map(Bytes::from))
+            Ok(self.find_part(number, offset, length)?.and_then(|part| {
+                let bytes = part.file.read_at(part.start, part.length).ok()?;
+                if !part.is_encrypted {
+                    return (bytes.len() == length).then(|| bytes.into());
+                }
+                let wanted = offset..offset + length;
+                encrypted::decrypt_part(self.keyring.as_ref()?, number, &wanted, &bytes)
+            }))
         };
         let part = self.patiently(read, Option::is_some)?;
         part.ok_or(Error::Damaged { entries: number..number + 1 })
@@ -115,7 +135,7 @@ impl Reader {
 
     /// Has the disk begin on a part that is about to be read. Any fault is left to that read.
     pub fn announce_part(&self, number: u64, offset: usize, length: usize) {
-        if let Ok(Some((file, start))) = self.find_part(number, offset, length) {
+        if let Ok(Some(Part { file, start, length, .. })) = self.find_part(number, offset, length) {
             file.announce(start, length);
         }
     }
@@ -127,10 +147,28 @@ impl Reader {
 
     fn find_part(&self, number: u64, offset: usize, length: usize) -> Result<Option<Part>> {
         let place = self.places(number..number.saturating_add(1), 0).next().transpose()?;
-        Ok(place.and_then(|Place { file, bounds, .. }| {
-            let start = (bounds[0] as usize + HEADER_BYTES).checked_add(offset)?;
-            (start.checked_add(length)? <= bounds[1] as usize).then_some((file, start as u64))
+        Ok(place.and_then(|Place { file, bounds, name: Name { is_encrypted, .. }, .. }| {
+            let payload_at = bounds[0] as usize + HEADER_BYTES;
+            let payload_bytes = (bounds[1] as usize).checked_sub(payload_at)?;
+            let wanted = offset..offset.checked_add(length).filter(|&end| end <= payload_bytes)?;
+            let stored = if is_encrypted { encrypted::place_of(&wanted)? } else { wanted };
+            let length = stored.end.min(payload_bytes).checked_sub(stored.start)?;
+            Some(Part { file, start: (payload_at + stored.start) as u64, length, is_encrypted })
         }))
+    }
+
+    /// None if the log has no keyring.
+    pub(crate) fn encrypt(
+        &self,
+        number: u64,
+        pieces: &[impl AsRef<[u8]>],
+    ) -> Result<Option<Bytes>> {
+        let encrypt = |keyring| encrypted::encrypt(keyring, &*self.disk, number, pieces);
+        Ok(self.keyring.as_ref().map(encrypt).transpose()?.map(Bytes::from))
+    }
+
+    pub(crate) fn stored_bytes(&self, plain_bytes: usize) -> usize {
+        if self.keyring.is_some() { encrypted::stored_bytes(plain_bytes) } else { plain_bytes }
     }
 
     fn gather(&self, entries: Range<u64>, bytes_max: usize, cache: Cache) -> Result<Vec<Found>> {
@@ -184,7 +222,7 @@ impl Reader {
             return Ok((vec![Found::Damaged(entries)], 0));
         };
         let mut found = Vec::with_capacity(place.bounds.len() - 1);
-        for (number, payload) in (entries.start..).zip(place.read(cache)) {
+        for (number, payload) in (entries.start..).zip(place.read(cache, self.keyring.as_ref())) {
             let payload = if payload.is_some() { payload } else { self.read_any_copy(number)? };
             found.push(match payload {
                 Some(payload) => Found::Intact(number, payload),
@@ -196,7 +234,7 @@ impl Reader {
 
     fn read_any_copy(&self, number: u64) -> Result<Option<Bytes>> {
         for place in self.places(number..number + 1, 0) {
-            if let Some(payload) = place?.read(Cache::Use).pop().flatten() {
+            if let Some(payload) = place?.read(Cache::Use, self.keyring.as_ref()).pop().flatten() {
                 return Ok(Some(payload));
             }
         }
@@ -262,7 +300,7 @@ impl Place {
     }
 
     /// Each entry's payload, if it is intact. A read that the device fails counts as damage.
-    fn read(&self, cache: Cache) -> Vec<Option<Bytes>> {
+    fn read(&self, cache: Cache, keyring: Option<&Keyring>) -> Vec<Option<Bytes>> {
         let start = self.bounds[0];
         let bytes = Bytes::from(self.file.read_at(start.into(), self.length()).unwrap_or_default());
         let end = self.bounds[self.bounds.len() - 1];
@@ -277,7 +315,12 @@ impl Place {
         let within = |bound: u32| bytes.len().min((bound - start) as usize);
         let decode = |(number, bounds): (u64, &[u32])| {
             let frame = bytes.slice(within(bounds[0])..within(bounds[1]));
-            frame::decode(&frame, self.name.spot(bounds[0]), number)
+            let payload = frame::decode(&frame, self.name.spot(bounds[0]), number)?;
+            if self.name.is_encrypted {
+                encrypted::decrypt(keyring?, number, &payload)
+            } else {
+                Some(payload)
+            }
         };
         (self.first..).zip(self.bounds.windows(2)).map(decode).collect()
     }

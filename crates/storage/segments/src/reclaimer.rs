@@ -2,8 +2,6 @@
 //! thread than the log's writer, which it never holds up. Use one at a time, and none across a
 //! trim, a repair, or the opening of another log in the folder.
 
-use std::io;
-
 use crate::catalog::Segment;
 use crate::seal::{unless_missing, write_copy};
 use crate::{Disk, Found, Reader, Result};
@@ -17,27 +15,48 @@ impl Reclaimer {
     /// Deletes the segments that hold only trimmed entries.
     pub fn finish_trim(&self) -> Result<()> {
         let start = self.0.span().start;
-        self.remove(|segment| segment.end <= start, |disk, name| disk.retire(name))
+        let trimmed = self.0.catalog.lock().extract(start, |segment| segment.end <= start);
+        for Segment { name, .. } in trimmed {
+            // Its clear entries would lie on in the unused end of an encrypted segment.
+            let is_outdated = self.0.keyring.is_some() && !name.is_encrypted;
+            let delete = if is_outdated { Disk::remove } else { Disk::retire };
+            unless_missing(delete(&*self.0.disk, &name.to_string()))?;
+        }
+        Ok(())
+    }
+
+    /// One step toward replacing the segments from before the log had a keyring, by copying them as
+    /// [`Reclaimer::purge`] does. Each undoes the other's progress, so finish this first.
+    pub fn encrypt(&self, stable: u64) -> Result<bool> {
+        let is_due = |it: &&Segment| !it.name.is_encrypted && it.end <= stable;
+        let clear = self.0.catalog.lock().sealed().iter().find(is_due).copied();
+        clear.map_or(Ok(false), |segment| self.copy_out(segment))
     }
 
     /// One step of [`Log::purge`](crate::Log::purge). It copies only entries below `stable`, which
     /// the writer must not truncate meanwhile.
     pub fn purge(&self, stable: u64) -> Result<bool> {
+        let (start, oldest) =
+            (self.0.span().start, self.0.catalog.lock().sealed().first().copied());
+        let oldest = oldest.filter(|it| it.name.first < start && it.end <= stable);
+        oldest.map_or(Ok(false), |segment| self.copy_out(segment))
+    }
+
+    /// Copies some more of a segment's live entries, or deletes it once all have been.
+    fn copy_out(&self, oldest: Segment) -> Result<bool> {
         let log = &self.0;
-        let catalog = log.catalog.lock();
-        let (start, purging) = (catalog.span.start, catalog.purging);
-        let oldest = catalog.sealed().first().copied();
-        drop(catalog);
-        let Some(oldest) = oldest.filter(|it| it.name.first < start && it.end <= stable) else {
-            return Ok(false);
-        };
+        let (start, purging) = (log.span().start, log.catalog.lock().purging);
         if log.disk.free_bytes()? < 2 * oldest.bytes {
             return Ok(false);
         }
         let serial = oldest.name.serial;
         let next = purging.filter(|it| it.0 == serial).map_or(start, |it| it.1.max(start));
+        let next = next.max(oldest.name.first);
         if next >= oldest.end {
-            self.remove(|segment| segment.name.serial == serial, |disk, name| disk.remove(name))?;
+            let copied = log.catalog.lock().extract(u64::MAX, |it| it.name.serial == serial);
+            copied
+                .iter()
+                .try_for_each(|it| unless_missing(log.disk.remove(&it.name.to_string())))?;
             log.disk.sync_names()?;
         }
         let found = log.salvage(next..oldest.end, PURGE_STEP_BYTES)?;
@@ -52,19 +71,5 @@ impl Reclaimer {
         }
         log.catalog.lock().purging = found.last().map(|found| (serial, found.entries().end));
         Ok(true)
-    }
-
-    /// Deletes the `unwanted` among the segments that start below the span.
-    fn remove(
-        &self,
-        unwanted: impl Fn(&Segment) -> bool,
-        how: fn(&dyn Disk, &str) -> io::Result<()>,
-    ) -> Result<()> {
-        let start = self.0.span().start;
-        let segments = self.0.catalog.lock().extract(start, unwanted);
-        for segment in segments {
-            unless_missing(how(&*self.0.disk, &segment.name.to_string()))?;
-        }
-        Ok(())
     }
 }

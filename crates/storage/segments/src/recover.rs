@@ -38,7 +38,7 @@ impl Recovered {
     }
 
     /// Seals every file and returns a new tail, so that nothing torn is ever written over.
-    pub fn repair(&mut self, disk: &dyn Disk) -> Result<(Name, Arc<dyn File>)> {
+    pub fn repair(&mut self, disk: &dyn Disk, is_encrypted: bool) -> Result<(Name, Arc<dyn File>)> {
         let end = self.catalog.span.end;
         let mut misnamed = self.catalog.extract(end, |it| it.name.end != Some(it.end));
         misnamed.append(&mut self.useless);
@@ -50,8 +50,13 @@ impl Recovered {
         disk.sync_names()?;
 
         // The old tail's name marks where the others end, so it stays until a new one does that.
-        let tail =
-            Name { first: end, end: None, serial: self.next_serial, salt: Salt::draw(disk)? };
+        let tail = Name {
+            first: end,
+            end: None,
+            serial: self.next_serial,
+            salt: Salt::draw(disk)?,
+            is_encrypted,
+        };
         let file = disk.open_to_write(&tail.to_string())?;
         disk.sync_names()?;
         if let Some((mut segment, (_, table))) = old_tail {

@@ -57,10 +57,11 @@ pub fn write_copy(log: &Reader, first: u64, entries: &[Vec<Bytes>]) -> Result<()
     let disk = log.disk.clone();
     let (mut blocks, mut table) = (Blocks::new(disk.block_bytes()), Table::empty_at(first));
     let (salt, serial) = (Salt::draw(&*disk)?, log.catalog.lock().take_serial());
-    let name = Name { first, end: Some(first), serial, salt };
+    let name = Name { first, end: Some(first), serial, salt, is_encrypted: log.keyring.is_some() };
     let length = |blocks: &Blocks| u32::try_from(blocks.len()).expect("a copy is a few MB");
     for (number, pieces) in (first..).zip(entries) {
-        let offset = length(&blocks);
+        let (offset, encrypted) = (length(&blocks), log.encrypt(number, pieces)?);
+        let pieces = encrypted.as_ref().map_or(&pieces[..], std::slice::from_ref);
         blocks.extend_from_slice(&frame::header(name.spot(offset), number, first, pieces));
         pieces.iter().for_each(|piece| blocks.extend_from_slice(piece));
         table.push(offset..length(&blocks));

@@ -6,12 +6,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
-use segments::{Disk, Log, MemoryDisk, Options, Reader, Result};
+use segments::{Disk, Keyring, Log, MemoryDisk, Options, Reader, Result};
 
 struct World {
     rng: SmallRng,
     disk: Arc<MemoryDisk>,
     options: Options,
+    /// Some logs get one at a restart, as at an upgrade.
+    keyring: Option<Keyring>,
+    may_encrypt: bool,
     log: Log,
     /// Every entry that may be in the log.
     entries: BTreeMap<u64, Bytes>,
@@ -22,9 +25,18 @@ struct World {
 
 #[test]
 fn what_was_synced_survives_and_nothing_else_appears() {
+    run(false);
+}
+
+#[test]
+fn so_it_is_while_a_log_is_being_encrypted() {
+    run(true);
+}
+
+fn run(may_encrypt: bool) {
     for seed in 0..3000 {
         println!("seed {seed}");
-        let mut world = World::new(seed);
+        let mut world = World { may_encrypt, ..World::new(seed) };
         for _ in 0..150 {
             if world.rng.random_ratio(1, 10) {
                 world.disk.cut_power_after(world.rng.random_range(0..12));
@@ -32,6 +44,13 @@ fn what_was_synced_survives_and_nothing_else_appears() {
             if world.step().is_err() || world.rng.random_ratio(1, 30) {
                 world.restart();
             }
+            world.check(&world.log.reader());
+        }
+        if may_encrypt {
+            world.restart();
+            world.disk.cut_power_after(u32::MAX);
+            while world.log.reclaimer().encrypt(u64::MAX).unwrap() {}
+            assert_eq!(world.log.reader().clear_bytes(), 0);
             world.check(&world.log.reader());
         }
     }
@@ -43,7 +62,17 @@ impl World {
         let disk = Arc::new(MemoryDisk::new());
         let options = Options { segment_bytes: rng.random_range(1..1500) };
         let log = Log::open(disk.clone(), options).unwrap();
-        Self { rng, disk, options, log, entries: BTreeMap::new(), trimmed: 0, durable: 0 }
+        Self {
+            rng,
+            disk,
+            options,
+            keyring: None,
+            may_encrypt: false,
+            log,
+            entries: BTreeMap::new(),
+            trimmed: 0,
+            durable: 0,
+        }
     }
 
     fn step(&mut self) -> Result<()> {
@@ -64,6 +93,7 @@ impl World {
                 let copies: Vec<_> = copies.map(|(_, entry)| vec![entry.clone()]).collect();
                 self.log.repair(within, &copies)?;
             }
+            3 if self.keyring.is_some() => drop(self.log.reclaimer().encrypt(u64::MAX)?),
             3 => drop(self.log.purge()?),
             4..9 => {
                 self.log.sync()?;
@@ -84,6 +114,7 @@ impl World {
 
     /// Restarts, perhaps losing power during recovery, until that succeeds.
     fn restart(&mut self) {
+        self.keyring = self.may_encrypt.then(Keyring::default);
         loop {
             // A kill leaves unsynced writes in place, for a later power loss to take.
             if self.rng.random() {
@@ -91,11 +122,14 @@ impl World {
             }
             self.disk.cut_power_after(self.rng.random_range(0..30));
             let files = self.disk.list().unwrap();
-            let read_only = Reader::open(self.disk.clone()).unwrap();
+            let read_only = Reader::open_with(self.disk.clone(), self.keyring.clone()).unwrap();
             assert_eq!(self.disk.list().unwrap(), files);
             self.check(&read_only);
 
-            let Ok(log) = Log::open(self.disk.clone(), self.options) else { continue };
+            let Ok(log) = Log::open_with(self.disk.clone(), self.options, self.keyring.clone())
+            else {
+                continue;
+            };
             self.log = log;
             assert_eq!(self.log.span(), read_only.span());
             self.durable = self.log.span().end;

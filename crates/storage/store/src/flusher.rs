@@ -10,7 +10,7 @@ use segments::{Disk, Log};
 
 use crate::entries::Unwritten;
 use crate::reader::Shared;
-use crate::{Error, Result, record, value_files};
+use crate::{Error, Result, record};
 
 /// A sync takes a block in any case.
 const STEP_BYTES_MIN: usize = 4096;
@@ -102,7 +102,7 @@ fn write_step(shared: &Shared, log: &mut Log, values: &mut values::Appender) -> 
     // Durable before anything is appended, so no crash leaves old entries behind new ones.
     log.truncate(first.0)?;
     entries.values.truncate(first, values)?;
-    value_files::append(step.iter().flat_map(|entry| entry.values.iter()), values)?;
+    entries.values.append(step.iter().flat_map(|entry| entry.values.iter()), values)?;
     let prefixes = Vec::from_iter(step.iter().map(|entry| record::prefix(entry, committed)));
     let records = prefixes.iter().zip(&step).map(|(it, entry)| [&it[..], entry.batch.expose()]);
     values.commit(log, &Vec::from_iter(records))?;

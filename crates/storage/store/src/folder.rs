@@ -131,15 +131,16 @@ impl Folder {
     /// Whether the log's last entry can be read, and is of this shard. It changes nothing.
     fn is_log_own(&self) -> bool {
         let own = (self.options.cluster, self.options.shard);
-        let last = segments::Reader::open(self.disk.clone())
-            .ok()
-            .and_then(|log| tag_at(&log, Slot(log.span().next_back()?)).ok());
+        let last =
+            segments::Reader::open_with(self.disk.clone(), Some(self.options.keyring.clone()))
+                .ok()
+                .and_then(|log| tag_at(&log, Slot(log.span().next_back()?)).ok());
         last.is_some_and(|tag| (tag.cluster, tag.shard) == own)
     }
 
     fn open_log(&self) -> Result<Log> {
         let options = segments::Options { segment_bytes: self.options.segment_bytes };
-        Ok(Log::open(self.disk.clone(), options)?)
+        Ok(Log::open_with(self.disk.clone(), options, Some(self.options.keyring.clone()))?)
     }
 
     fn resume(

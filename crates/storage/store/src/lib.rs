@@ -12,6 +12,7 @@
 //! of rows, so every other keeper needs nothing but an [`Applier`]. A small body lies inside its
 //! batch. A large one is a *value*: it lies sealed in files of its own, and the batch and the
 //! index hold its address and its key. The [`Index`] says where each is. [`gc`] frees the space of both kinds.
+//! On the disk, batches and the index are encrypted under a [`Keyring`].
 //!
 //! The log may end in entries that are not committed yet. They are written like any other, and can
 //! be truncated; no reader, checkpoint or trim rests on them.
@@ -59,6 +60,7 @@ mod totals;
 mod transaction;
 mod v8;
 mod value_files;
+mod value_format;
 mod value_search;
 mod warmer;
 mod write_set;
@@ -87,7 +89,7 @@ pub use pipeline::{Pipeline, Ran, RunJob};
 pub use reader::{Reader, Usage};
 pub use receipts::{CommandId, Receipt};
 pub use row::{Footprint, Row};
-pub use segments::Account;
+pub use segments::{Account, Keyring};
 pub use snapshot::{InMemory, Snapshot};
 pub use space::{IndexSize, room_to_join_bytes};
 pub use tenure::Tenure;

@@ -139,6 +139,7 @@ impl Maintainer {
         self.record_commit()?;
         self.collector.compact()?;
         self.trim()?;
+        self.encrypt_old_files()?;
         self.merge_recent()?;
         self.expire_recent();
         self.derive()?;
@@ -268,10 +269,23 @@ impl Maintainer {
             self.reclaimer.finish_trim()?;
             (self.trimmed, self.rested) = (below, Duration::ZERO);
             self.shared.ceiling.lock().trimmed = below;
-        } else if self.ticked && self.rested >= REST_BEFORE_PURGE {
+        } else if self.ticked
+            && self.rested >= REST_BEFORE_PURGE
+            && self.shared.entries.log.clear_bytes() == 0
+        {
             // At every tick, since one that finds nothing to do may only have lacked room.
             self.with_writers(|it| it.log.purge_tail())?;
             self.reclaimer.purge(self.durable_end(&self.shared.state()).0)?;
+        }
+        Ok(())
+    }
+
+    /// Takes a step for the segments of format v8 at each tick, and counts all that is left of it.
+    fn encrypt_old_files(&self) -> Result<()> {
+        let (Shared { entries, clear_bytes, .. }, state) = (&*self.shared, self.shared.state());
+        if self.ticked && clear_bytes.load(Ordering::Relaxed) > 0 {
+            self.reclaimer.encrypt(self.durable_end(&state).0)?;
+            clear_bytes.store(crate::v8::clear_bytes(entries, &state), Ordering::Relaxed);
         }
         Ok(())
     }

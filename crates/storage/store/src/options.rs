@@ -4,7 +4,7 @@ use config::{Pace, Tuning};
 use dealing::Sealer;
 use paxos::{ClusterId, ShardId};
 
-use crate::{Account, Cache, Derive};
+use crate::{Account, Cache, Derive, Keyring};
 
 const MIB: u64 = 1 << 20;
 
@@ -19,6 +19,8 @@ pub struct Options {
     pub shard: ShardId,
     /// It must be that of the cluster's dealers.
     pub sealer: Sealer,
+    /// Encrypts the folder. The default is good only while this process lives.
+    pub keyring: Keyring,
     pub batch_bytes_max: usize,
     pub batch_commands_max: usize,
     pub separate_value_bytes: usize,
@@ -67,6 +69,7 @@ impl Options {
             cluster,
             shard,
             sealer: Sealer::default(),
+            keyring: Keyring::default(),
             batch_bytes_max: tuning.batch_bytes_max,
             batch_commands_max: tuning.batch_commands_max,
             separate_value_bytes: tuning.separate_value_bytes.max(1),

@@ -1,7 +1,7 @@
 //! The [`Reader`] is everyone's way to the committed log and map.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 
 use dealing::{Entry, Value};
@@ -30,6 +30,8 @@ pub struct Usage {
     pub live_bytes: u64,
     /// How far the disk is behind. It is all in memory, so apply no more while it is large.
     pub unwritten_bytes: u64,
+    /// Of the files from before the upgrade that are not encrypted yet.
+    pub clear_bytes: u64,
     pub low_on_space: bool,
     /// It would take a good deal more to be low on space.
     pub has_room: bool,
@@ -48,6 +50,7 @@ pub(crate) struct Shared {
     /// Whether the index was empty at this opening, and so owes nothing to what the disk held.
     pub is_index_new: bool,
     pub old_rows: crate::v8::OldRows,
+    pub clear_bytes: AtomicU64,
     cache: BodyCache,
     pub space: Mutex<Space>,
     pub ceiling: Mutex<Ceiling>,
@@ -168,6 +171,7 @@ impl Reader {
             dealt_from: totals.dealt_from,
             pass: totals.pass(),
             unwritten_bytes: unflushed + overdue,
+            clear_bytes: self.shared.clear_bytes.load(Ordering::Relaxed),
             low_on_space: space.is_low,
             has_room: space.ample_bytes > 0,
             room: Room { bytes: space.room.bytes.saturating_sub(unflushed), ..space.room },
@@ -230,6 +234,7 @@ impl Shared {
     ) -> Self {
         Self {
             cache: options.cache.for_bodies(),
+            clear_bytes: crate::v8::clear_bytes(&entries, &state).into(),
             options,
             disk,
             entries,

@@ -31,6 +31,8 @@ pub struct IndexSize {
     pub old_bytes: u64,
     /// The live bytes of the headers when the old tree was last added to.
     pub old_live_bytes: u64,
+    /// Of the tables that format v8 wrote.
+    pub clear_bytes: u64,
 }
 
 /// How one shard's store stands.
@@ -109,8 +111,12 @@ mod tests {
     #[test]
     fn a_pass_spends_what_the_index_is_owed_and_no_more() {
         for copied in [1, 9, 18] {
-            let size =
-                IndexSize { young_bytes: copied * GIB, old_bytes: 18 * GIB, old_live_bytes: 40 };
+            let size = IndexSize {
+                young_bytes: copied * GIB,
+                old_bytes: 18 * GIB,
+                old_live_bytes: 40,
+                clear_bytes: 0,
+            };
             assert_eq!(size.owed_bytes(40, 0), (19 - copied) * GIB);
         }
         let only_young = IndexSize { young_bytes: 18 * GIB, ..IndexSize::default() };

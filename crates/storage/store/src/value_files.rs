@@ -1,4 +1,4 @@
-//! [`ValueFiles`] are where a keeper's values lie, [sealed](Sealed).
+//! [`ValueFiles`] are where a keeper's values lie, [sealed](dealing::Sealed).
 //!
 //! They outlast the log and the index when the store starts over. So they carry a [`Mark`] of
 //! their own, which says how much of them is committed. It is the name of an empty file.
@@ -7,14 +7,15 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dealing::{Entry, Sealed, Sealer, Value, ValueRef};
+use dealing::{Entry, Value, ValueRef};
 use parking_lot::Mutex;
 use paxos::{Address, Slot};
 use segments::Disk;
 use values::{Appender, Compactor, Page, Values};
 
 use crate::gc::Live;
-use crate::{Error, Options, Result, created_values, v8};
+use crate::value_format::ValueFormat;
+use crate::{Error, Options, Result, created_values};
 
 const COMPLETE: &str = ".values-complete";
 const INCOMPLETE: &str = ".values-incomplete";
@@ -25,7 +26,7 @@ const REPORTED_MAX: usize = 1 << 16;
 pub(crate) struct ValueFiles {
     pub files: Values,
     disk: Arc<dyn Disk>,
-    sealer: Sealer,
+    format: ValueFormat,
     /// None until there is a file for it.
     mark: Mutex<Option<Mark>>,
     /// Values that were looked for in vain.
@@ -64,12 +65,38 @@ impl ValueFiles {
         marks.sort_by_key(|mark| (mark.end, mark.is_complete));
         marks.iter().skip(1).try_for_each(|mark| disk.remove(&mark.name()))?;
         let mark = Mutex::new(marks.first().copied());
-        Ok(Self { files, disk, sealer: options.sealer, mark, not_found: Mutex::default() })
+        let format = ValueFormat {
+            sealer: options.sealer,
+            keyring: options.keyring.clone(),
+            disk: disk.clone(),
+        };
+        Ok(Self { files, disk, format, mark, not_found: Mutex::default() })
     }
 
     pub fn compactor(&self) -> Compactor {
-        let sealer = self.sealer;
-        self.files.compactor().converting(Box::new(move |payload| v8::sealed(payload, sealer)))
+        let format = self.format.clone();
+        self.files.compactor().converting(Box::new(move |payload| format.convert(payload)))
+    }
+
+    /// Durably appends `values`.
+    pub fn write<'a>(
+        &self,
+        values: impl Iterator<Item = &'a Value>,
+        to: &mut Appender,
+    ) -> Result<()> {
+        self.append(values, to)?;
+        Ok(to.sync()?)
+    }
+
+    pub fn append<'a>(
+        &self,
+        values: impl Iterator<Item = &'a Value>,
+        to: &mut Appender,
+    ) -> Result<()> {
+        for Value { address, body } in values {
+            to.append(*address, &[&self.format.encode(body.as_bytes()[..].into())?])?;
+        }
+        Ok(())
     }
 
     pub fn mark(&self) -> Mark {
@@ -83,9 +110,12 @@ impl ValueFiles {
     /// The log is about to be erased, and with it all that could vouch for the others. The next
     /// one begins at `start`.
     pub fn keep_only_committed(&self, start: Slot) -> Result<()> {
-        let end = self.mark().end;
+        // They are of no use if the keyring has been lost, and their keys with it.
+        let first = self.files.read(Address::default()..Address::END, |_| true, 1)?.values;
+        let is_readable = first.into_iter().all(|(_, it)| self.format.decode(it).is_some());
+        let end = if is_readable { self.mark().end } else { Slot(0) };
         self.files.truncate(end)?;
-        if end.max(start) > Slot(0) {
+        if self.mark().end.max(start) > Slot(0) {
             self.set_mark(Mark { end: end.max(start), is_complete: false })?;
         }
         Ok(())
@@ -126,7 +156,7 @@ impl ValueFiles {
                 self.report([address]);
                 return Err(Error::Missing);
             };
-            let sealed = decode(found[position].1.clone(), self.sealer);
+            let sealed = self.format.decode(found[position].1.clone());
             Ok(sealed.ok_or_else(|| self.disown(address))?.as_bytes().clone())
         };
         wanted.iter().map(body).collect()
@@ -207,7 +237,7 @@ impl ValueFiles {
 
     fn decode_page(&self, page: Page) -> (Vec<Value>, Address) {
         let value =
-            |(address, payload)| Some(Value { address, body: decode(payload, self.sealer)? });
+            |(address, payload)| Some(Value { address, body: self.format.decode(payload)? });
         (page.values.into_iter().filter_map(value).collect(), page.end)
     }
 
@@ -237,19 +267,6 @@ impl ValueFiles {
     }
 }
 
-/// Durably appends `values`.
-pub(crate) fn write<'a>(values: impl Iterator<Item = &'a Value>, to: &mut Appender) -> Result<()> {
-    append(values, to)?;
-    Ok(to.sync()?)
-}
-
-pub(crate) fn append<'a>(values: impl Iterator<Item = &'a Value>, to: &mut Appender) -> Result<()> {
-    for Value { address, body } in values {
-        to.append(*address, &[body.as_bytes()])?;
-    }
-    Ok(())
-}
-
 /// Whether a file of this name stays when the store starts over.
 pub(crate) fn is_own(name: &str) -> bool {
     values::is_value_file(name) || Mark::parse(name).is_some()
@@ -259,9 +276,4 @@ pub(crate) fn is_own(name: &str) -> bool {
 fn is_among(value: &Value, references: &[ValueRef]) -> bool {
     let position = references.binary_search_by_key(&value.address, |it| it.address);
     position.is_ok_and(|at| Some(references[at].key.fingerprint()) == value.body.fingerprint())
-}
-
-fn decode(payload: Bytes, sealer: Sealer) -> Option<Sealed> {
-    Sealed::parse(payload.clone())
-        .or_else(|| Sealed::parse(v8::sealed(&payload, sealer).into_owned().into()))
 }

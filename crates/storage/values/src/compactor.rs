@@ -158,8 +158,8 @@ impl Compactor {
         let mut chosen = self.choose(&sizes, garbage_bytes)?;
         // Writers must not wait for garbage that no compaction would free.
         self.set_ceiling(if chosen.is_some() { garbage_bytes } else { 0 });
-        if let Some(conversion) =
-            self.conversion.as_mut().filter(|it| chosen.is_none() && it.is_due())
+        if let Some(conversion) = &mut self.conversion
+            && conversion.takes_turn(chosen.is_some())
         {
             let free_bytes = self.values.0.folder.disk.free_bytes()?;
             chosen = conversion.choose(&files, free_bytes / 2).map(|at| at..at + 1);
@@ -301,7 +301,8 @@ impl Compactor {
             if let Some(payload) = payload
                 && copied.replace(copy.cell.address) != Some(copy.cell.address)
             {
-                let converted = self.conversion.as_ref().map(|it| (it.convert)(payload));
+                let converted =
+                    self.conversion.as_ref().map(|it| (it.convert)(payload)).transpose()?;
                 self.output.put(copy.cell.address, &[converted.as_deref().unwrap_or(payload)])?;
                 meters::COMPACTED_BYTES.inc_by(copy.cell.stored_bytes());
             }

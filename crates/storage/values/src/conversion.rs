@@ -2,12 +2,14 @@
 //! store in another form. It is an ordinary compaction of one file, and survives a crash like one.
 
 use std::borrow::Cow;
+use std::io;
 use std::sync::Arc;
 
+use crate::Values;
 use crate::file::ValueFile;
 
 /// Gives a payload in its present form. It is shown every payload that is copied, old or not.
-pub type Convert = Box<dyn Fn(&[u8]) -> Cow<[u8]> + Send>;
+pub type Convert = Box<dyn Fn(&[u8]) -> io::Result<Cow<[u8]>> + Send>;
 
 pub(crate) struct Conversion {
     pub convert: Convert,
@@ -15,11 +17,23 @@ pub(crate) struct Conversion {
     credit_bytes: i64,
     /// No old file is ever made, so this stays true.
     is_done: bool,
+    had_last_turn: bool,
+}
+
+impl Values {
+    /// Of the files of version 2.
+    pub fn old_bytes(&self) -> u64 {
+        let bytes = |file: &Arc<ValueFile>| {
+            let state = file.state.read();
+            state.name.filter(|name| name.is_old).map(|_| state.bytes)
+        };
+        self.0.closed().iter().filter_map(bytes).sum()
+    }
 }
 
 impl Conversion {
     pub fn new(convert: Convert) -> Self {
-        Self { convert, credit_bytes: 0, is_done: false }
+        Self { convert, credit_bytes: 0, is_done: false, had_last_turn: false }
     }
 
     /// Returns whether a file is due.
@@ -45,7 +59,13 @@ impl Conversion {
         Some(position)
     }
 
-    pub fn is_due(&self) -> bool {
+    /// It takes turns with compactions that are due, so that a lasting load cannot put it off.
+    pub fn takes_turn(&mut self, is_compaction_due: bool) -> bool {
+        self.had_last_turn = self.is_due() && !(is_compaction_due && self.had_last_turn);
+        self.had_last_turn
+    }
+
+    fn is_due(&self) -> bool {
         !self.is_done && self.credit_bytes > 0
     }
 }

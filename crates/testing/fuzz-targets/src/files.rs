@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use config::{Cluster, Load, Plan};
-use segments::{Disk, Log, Options, Salt};
+use segments::{Disk, Keyring, Log, MemoryDisk, Options, Salt};
 
-use crate::fixture::{DEV, contents, disk_with, disk_with_log};
+use crate::fixture::{DEV, contents, disk_with, disk_with_log, log_on};
 use crate::{Target, join, split};
 
 const OPTIONS: Options = Options { segment_bytes: 1024 };
@@ -32,6 +32,32 @@ pub const SEGMENTS: Target = Target {
         use_log(disk_with(files)).is_ok()
     },
 };
+
+/// The input is the payload of an entry in an encrypted segment.
+pub const ENCRYPTED_ENTRY: Target = Target {
+    name: "encrypted-entry",
+    seeds: || {
+        let disk = Arc::new(MemoryDisk::new());
+        let mut log = Log::open_with(disk.clone(), OPTIONS, Some(Keyring::default())).unwrap();
+        log.append(&[SECRET]).and_then(|()| log.sync()).unwrap();
+        log_on(with_version(disk, ".v3.", ".v2."))
+    },
+    feed: |input| {
+        let disk = with_version(disk_with_log(&[input]), ".v2.", ".v3.");
+        let log = segments::Reader::open_with(disk, Some(Keyring::default())).unwrap();
+        log.read_part(0, 2, 3).into_iter().for_each(|part| assert!(part == SECRET[2..5]));
+        log.read(0).inspect(|entry| assert!(*entry == SECRET)).is_ok()
+    },
+};
+
+const SECRET: &[u8] = b"a record";
+
+fn with_version(disk: Arc<MemoryDisk>, from: &str, to: &str) -> Arc<MemoryDisk> {
+    for (name, _) in disk.list().unwrap() {
+        disk.rename(&name, &name.replace(from, to)).unwrap();
+    }
+    disk
+}
 
 pub const CONFIGURATION: Target = Target {
     name: "configuration",

@@ -94,7 +94,7 @@ pub fn disk_with_log(entries: &[impl AsRef<[u8]>]) -> Arc<MemoryDisk> {
 
 /// The inverse of [`disk_with_log`].
 pub fn log_on(disk: Arc<dyn Disk>) -> Vec<Vec<u8>> {
-    let log = segments::Reader::open(disk).unwrap();
+    let log = segments::Reader::open_with(disk, Some(Default::default())).unwrap();
     log.span().map(|number| log.read(number).unwrap().into()).collect()
 }
 

@@ -43,7 +43,7 @@ pub struct Target {
     pub feed: fn(&[u8]) -> bool,
 }
 
-pub const TARGETS: [Target; 23] = [
+pub const TARGETS: [Target; 24] = [
     links::FRAMES,
     links::HELLO,
     links::BADGE,
@@ -56,6 +56,7 @@ pub const TARGETS: [Target; 23] = [
     shares::REBUILD,
     shares::FRAGMENTS,
     files::SEGMENTS,
+    files::ENCRYPTED_ENTRY,
     journal::JOURNAL,
     values::VALUE_FILES,
     values::ADDRESSES,

@@ -13,8 +13,8 @@ use std::process::ExitCode;
 use clap::{CommandFactory, Parser};
 
 use crate::commands::{
-    apply, backup, cert, declare_lost, dev, fetch, import, init, inspect, plan, rebalance, recover,
-    redeal, replace, restore, serve, site_key, status,
+    apply, backup, cert, declare_lost, dev, disk_key, fetch, import, init, inspect, plan,
+    rebalance, recover, redeal, replace, restore, serve, site_key, status,
 };
 use crate::process::logging::Log;
 use crate::process::{allow_many_open_files, run_on};
@@ -52,6 +52,9 @@ enum Command {
     /// Add, change or remove the site key while the cluster runs
     #[command(subcommand)]
     SiteKey(site_key::Command),
+    /// Change the key that encrypts a keeper's disk
+    #[command(subcommand)]
+    DiskKey(disk_key::Command),
     /// Say that some acceptors' disks are gone for good, so that a waiting cluster can go on
     DeclareLost(declare_lost::Args),
     /// Bring an encrypted backup up to date while the cluster runs, keep it so, or verify it
@@ -110,6 +113,7 @@ fn main() -> ExitCode {
         Command::Rebalance(args) => run_on(1, rebalance::run(args)),
         Command::Redeal(args) => run_on(1, redeal::run(args)),
         Command::SiteKey(command) => run_on(1, site_key::run(command)),
+        Command::DiskKey(command) => disk_key::run(command),
         Command::Replace(args) => run_on(1, replace::run(args)),
     };
     match outcome {

@@ -55,6 +55,7 @@ impl Keeper {
             live_bytes: usage.live_bytes,
             disk_bytes: self.log.reader().bytes_on_disk(),
             low_on_space: self.is_low_on_space(),
+            clear_bytes: self.log.reader().usage().clear_bytes,
             awaits_room: !self.log.has_space_for(MESSAGE_BYTES),
             slowing_writes: self.term.as_ref().is_some_and(Term::is_slowing_writes),
             waiting_for: self.waiting_for(now).map(|awaited| self.with_cause(awaited)),

@@ -287,8 +287,12 @@ fn rot_in_the_saved_counts_is_damage() {
     let mut rotted = 0;
     for table in std::fs::read_dir(index.join("0/tables")).unwrap().map(|it| it.unwrap().path()) {
         let mut bytes = std::fs::read(&table).unwrap();
-        if let Some(at) = bytes.windows(saved.len()).position(|it| it == saved) {
-            bytes[at + saved.len() - 1] ^= 2;
+        let has_counts = |&end: &usize| {
+            eager.keyring.reveal(&bytes[..end]).windows(saved.len()).any(|it| it == saved)
+        };
+        if has_counts(&bytes.len()) {
+            let end = Vec::from_iter(0..bytes.len()).partition_point(|end| !has_counts(end));
+            bytes[end - 100] ^= 2;
             std::fs::write(table, bytes).unwrap();
             rotted += 1;
         }

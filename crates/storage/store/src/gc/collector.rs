@@ -16,7 +16,8 @@ use super::live::{Live, Releaser, release_batch_bytes};
 use crate::reader::Shared;
 use crate::snapshot::{Pin, State};
 use crate::totals::Totals;
-use crate::{Result, Snapshot, batch, v8, value_files};
+use crate::value_files::ValueFiles;
+use crate::{Result, Snapshot, batch, v8};
 
 /// Some tens of milliseconds.
 const FOLLOW_STEP_BYTES: usize = 16 << 20;
@@ -359,7 +360,7 @@ impl Inventory {
         }
         values.sort_by_key(|value| value.address);
         values.dedup_by_key(|value| value.address);
-        write_in_halves(&values, appenders)?;
+        write_in_halves(&shared.entries.values, &values, appenders)?;
         self.missing.remove(&Vec::from_iter(values.iter().map(|value| value.address)));
         if self.missing.is_empty() {
             appenders[0].close()?;
@@ -403,16 +404,20 @@ impl Inventory {
 
 /// Writes the ascending `values`, and leaves only the first appender open. If they are many, the second
 /// half begins a file of its own on another thread, and the next values go on in that file.
-fn write_in_halves(values: &[Value], appenders: &mut [values::Appender; 2]) -> Result<()> {
+fn write_in_halves(
+    files: &ValueFiles,
+    values: &[Value],
+    appenders: &mut [values::Appender; 2],
+) -> Result<()> {
     let [first, second] = appenders;
     if values.iter().map(Value::weight).sum::<usize>() < HALVED_BYTES_MIN {
-        return value_files::write(values.iter(), first);
+        return files.write(values.iter(), first);
     }
     let middle = values[values.len() / 2].address.slot;
     let (early, late) = values.split_at(values.partition_point(|it| it.address.slot < middle));
     std::thread::scope(|scope| {
-        let helper = scope.spawn(|| value_files::write(late.iter(), second));
-        value_files::write(early.iter(), first)?;
+        let helper = scope.spawn(|| files.write(late.iter(), second));
+        files.write(early.iter(), first)?;
         first.close()?;
         helper.join().expect("a panic ends the process")
     })?;

@@ -22,13 +22,13 @@ use super::headroom::Headroom;
 use super::tables::{Label, Run, Tables, read_label};
 use super::tree::{self, Tree};
 use super::{Checkpoint, Index, Mark, Memtable};
-use crate::{Cache, Error, Options, Result};
+use crate::{Cache, Error, Keyring, Options, Result};
 
 /// Every lookup visits every run, so past this many, checkpoints wait for merges.
 const UNMERGED_RUNS_MAX: usize = 24;
 
 /// While merges have no room they wait only past this many, since it takes checkpoints to finish
-/// the pass that frees the old tree. The library counts a level's runs in one byte.
+/// the pass that frees the old tree.
 const UNMERGED_RUNS_LIMIT: usize = 240;
 
 /// Room for a checkpoint without rows, and for a new tree.
@@ -42,15 +42,15 @@ pub struct LsmIndex {
 /// What the index's threads share.
 struct Common {
     path: PathBuf,
+    keyring: Keyring,
     cache: Cache,
     headroom: Headroom,
-    /// No number is used twice: a table that outlives its tree may still delete its own path.
     next_number: AtomicU64,
     /// Young first.
     trees: Mutex<Vec<Tree>>,
     /// An error stays until the index is loaded or created again.
     latest: Mutex<Result<Arc<Tables>>>,
-    /// Whoever lets go of a merged table last pays for deleting its file, and that would often be
+    /// Whoever lets go of a merged table last pays for freeing its file, and that would often be
     /// the executor or the applier.
     freer: Mutex<Option<Worker<Vec<Run>>>>,
 }
@@ -88,6 +88,7 @@ impl LsmIndex {
         let common = Common {
             headroom: Headroom::new(&path, options),
             path,
+            keyring: options.keyring.clone(),
             cache: options.cache.clone(),
             next_number: AtomicU64::new(0),
             trees: Mutex::default(),
@@ -125,7 +126,6 @@ impl LsmIndex {
 
     fn stop(&self) {
         self.saver.lock().take();
-        // A file that vanished while the index was being opened again would pass for damage.
         self.common.freer.lock().take();
         self.common.trees.lock().clear();
         *self.common.latest.lock() = Err(Error::Replaced);
@@ -239,22 +239,21 @@ impl Tended {
     fn new(common: &Arc<Common>, tree: Tree, first: Merge) -> Result<Self> {
         let (publisher, merged) = (common.clone(), tree.clone());
         let headroom = common.headroom.clone();
-        let merger =
-            Worker::spawn("index-merge", common.clone(), move |merge, stop| match merge {
-                Merge::WhatIsDue => {
-                    let needed_bytes = || headroom.to_merge_some(merged.bytes_on_disk());
-                    while headroom.merge(needed_bytes, stop, || merged.merge_some())? == Some(true)
-                    {
-                        publisher.publish()?;
-                    }
-                    Ok(())
-                }
-                Merge::All => {
-                    let needed_bytes = || headroom.to_merge_all(merged.bytes_on_disk());
-                    let done = headroom.merge(needed_bytes, stop, || merged.merge_all())?;
-                    done.map_or(Ok(()), |()| publisher.publish())
-                }
-            })?;
+        let merger = Worker::spawn("index-merge", common.clone(), move |merge, stop| {
+            // In turns, so that neither waits for the other to end.
+            let is_young = matches!(merge, Merge::WhatIsDue);
+            let step = || Ok(merged.convert_some()? | (is_young && merged.merge_some()?));
+            let needed_bytes = || headroom.to_merge_some(merged.bytes_on_disk());
+            while headroom.merge(needed_bytes, stop, step)? == Some(true) {
+                publisher.publish()?;
+            }
+            if is_young {
+                return Ok(());
+            }
+            let needed_bytes = || headroom.to_merge_all(merged.bytes_on_disk());
+            let done = headroom.merge(needed_bytes, stop, || merged.merge_all())?;
+            done.map_or(Ok(()), |()| publisher.publish())
+        })?;
         merger.send(first);
         Ok(Self { tree, merger })
     }
@@ -272,7 +271,13 @@ impl Common {
     }
 
     fn open(&self, number: u64) -> Result<Tree> {
-        Tree::open(&self.path, number, self.cache.clone(), self.headroom.clone())
+        Tree::open(
+            &self.path,
+            number,
+            self.keyring.clone(),
+            self.cache.clone(),
+            self.headroom.clone(),
+        )
     }
 
     /// Makes a tree without rows.

@@ -3,17 +3,18 @@
 //! Rows written since then live in memory, above the index, and reach it in sorted heaps. So an
 //! index needs no journal, no transactions and no versions of a key: only whole checkpoints.
 
-mod digests;
 mod fences;
 mod headroom;
-mod inputs;
 mod lanes;
+mod levels;
 mod lsm;
 #[cfg(feature = "sim")]
 mod memory;
 mod table;
 mod tables;
 mod tree;
+mod v8;
+mod writer;
 
 use std::sync::Arc;
 
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use lsm::LsmIndex;
 #[cfg(feature = "sim")]
 pub use memory::MemoryIndex;
+pub use tables::is_device_fault;
 
 pub use crate::memtable::Memtable;
 use crate::merge::{KeyRange, Layer};

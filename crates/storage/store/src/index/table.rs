@@ -1,25 +1,30 @@
-//! A [`TableReader`] finds keys in one of the library's tables, through the keeper's cache.
-//!
-//! The library's own reader cannot be told not to wait for the disk, keeps the blocks of deleted
-//! tables, and caches all that a scan passes over.
+//! A [`TableReader`] finds keys in one [table](super::writer), through the keeper's cache.
 
 use std::fs::File;
 use std::io::IoSliceMut;
 use std::num::NonZeroU64;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 
 use itertools::Itertools;
 use lsm_tree::table::block::decoder::ParsedItem;
+use lsm_tree::table::block::{BlockType, Header};
 use lsm_tree::table::filter::block::FilterBlock;
-use lsm_tree::table::{Block, BlockHandle, DataBlock};
-use lsm_tree::{CompressionType, InternalValue, SeqNo, Slice, Table, TableId};
+use lsm_tree::table::{Block, BlockHandle, BlockOffset, DataBlock};
+use lsm_tree::{Checksum, CompressionType, InternalValue, SeqNo, Slice};
 use rustix::fs::Advice;
 use rustix::io::ReadWriteFlags;
+use segments::{Cipher, CipherId};
+use serde::{Deserialize, Serialize};
 
-use super::digests::Digests;
 use super::fences::Fences;
 use super::tables::read_error;
+use super::v8::{self, ClearTable, Digests};
 use crate::cache::{BlockCache, Cache};
-use crate::{Error, Result, Wait};
+use crate::{Error, Keyring, Result, Wait};
+
+/// In a tree's folder.
+pub const FOLDER: &str = "tables";
 
 /// A range that goes on past this many blocks, some 500 rows, is a scan, and caches no more.
 const SHORT_RANGE_BLOCKS: usize = 8;
@@ -29,13 +34,39 @@ const READ_AHEAD_BLOCKS: usize = 64;
 
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 
+/// A block's offset and size.
+pub type Span = (u64, u32);
+
+/// What a tree's manifest says of a table.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Listing {
+    pub id: u64,
+    pub first_key: Vec<u8>,
+    pub last_key: Vec<u8>,
+    pub bytes: u64,
+    pub filter: Option<Span>,
+    pub fences: Span,
+    pub form: Form,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Form {
+    Encrypted(CipherId),
+    Clear(ClearTable),
+}
+
+/// Passes no block but the one that was written at that place of this table.
+enum Decoder {
+    Encrypted(Cipher),
+    Clear(Digests),
+}
+
 pub struct TableReader {
-    /// Keeps a merge from deleting the file.
-    table: Table,
+    pub listing: Listing,
+    /// It outlives its name, which a merge removes.
     file: File,
-    /// For `file`, and for the library's own.
-    _descriptors: descriptors::Held,
-    digests: Digests,
+    _descriptor: descriptors::Held,
+    decoder: Decoder,
     /// Whether the file system has no disk to wait for.
     is_in_memory: bool,
     /// Every lookup needs these two. They take about two bytes a row, if keys are short.
@@ -46,48 +77,79 @@ pub struct TableReader {
 
 impl TableReader {
     /// Fails unless the file is the one that the tree's manifest lists.
-    pub fn open(table: Table, cache: &Cache) -> Result<Self> {
-        let file = descriptors::wait_for(|| File::open(&*table.path)).map_err(read_error)?;
-        let digests = Digests::of(&table, &file)?;
+    pub fn open(tree: &Path, listing: Listing, keyring: &Keyring, cache: &Cache) -> Result<Self> {
+        let file =
+            descriptors::wait_for(|| File::open(path(tree, listing.id))).map_err(read_error)?;
+        let decoder = match listing.form {
+            Form::Encrypted(id) => {
+                Decoder::Encrypted(keyring.cipher_of(&id).ok_or_else(wrong_block)?)
+            }
+            Form::Clear(table) => Decoder::Clear(Digests::of(tree, listing.id, table, &file)?),
+        };
         // The kernel takes two neighbouring blocks for the start of a scan, and reads megabytes.
         _ = rustix::fs::fadvise(&file, 0, None, Advice::Random);
-        let read = |handle| digests.check(handle, read_block(&file, handle)?);
+        let handle = |(offset, size): Span| BlockHandle::new(BlockOffset(offset), size);
+        let read = |span| decoder.decode(handle(span), &read_span(&file, span)?);
+        let mut fences: Fences = match &decoder {
+            Decoder::Encrypted(_) => {
+                postcard::from_bytes(&read(listing.fences)?.data).map_err(Error::damaged)?
+            }
+            Decoder::Clear(digests) => {
+                digests.parse_checked(&file, handle(listing.fences), v8::block_list::read)?
+            }
+        };
+        fences.shrink_to_fit();
         Ok(Self {
-            filter: table.regions.filter.map(read).transpose()?.map(FilterBlock::new),
-            fences: digests.parse_checked(&file, table.regions.tli, Fences::read)?,
+            filter: listing.filter.map(read).transpose()?.map(FilterBlock::new),
+            fences,
             is_in_memory: rustix::fs::fstatfs(&file).is_ok_and(|it| it.f_type == TMPFS_MAGIC),
             cache: cache.for_blocks(),
-            table,
+            listing,
             file,
-            _descriptors: descriptors::Held::new(2),
-            digests,
+            _descriptor: descriptors::Held::new(1),
+            decoder,
         })
     }
 
-    /// Whether the table's name still stands for the file that was verified, unchanged.
-    pub fn is_file_untouched(&self) -> bool {
-        self.digests.is_file_untouched(&self.table)
-    }
-
-    /// Fails unless the file that has the table's name now is right from end to end.
-    pub fn verify_file(&self) -> Result<()> {
-        self.digests.verify_file(&self.table)
-    }
-
-    pub fn id(&self) -> TableId {
-        self.table.id()
+    pub fn is_clear(&self) -> bool {
+        matches!(self.decoder, Decoder::Clear(_))
     }
 
     pub fn first_key(&self) -> &[u8] {
-        self.table.metadata.key_range.min()
+        &self.listing.first_key
     }
 
     pub fn last_key(&self) -> &[u8] {
-        self.table.metadata.key_range.max()
+        &self.listing.last_key
     }
 
     pub fn bytes_on_disk(&self) -> u64 {
-        self.table.metadata.file_size
+        self.listing.bytes
+    }
+
+    /// All of them, in large reads that pass the cache by.
+    pub fn items(&self) -> impl Iterator<Item = Result<InternalValue>> {
+        let mut handles = self.fences.blocks_from(0);
+        let read = move |handles: &[BlockHandle]| {
+            let (start, last) = (*handles[0].offset(), handles[handles.len() - 1]);
+            let bytes =
+                read_span(&self.file, (start, (*last.offset() - start) as u32 + last.size()))?;
+            let mut items = Vec::new();
+            for &handle in handles {
+                let own = &bytes[(*handle.offset() - start) as usize..][..handle.size() as usize];
+                let block = DataBlock::new(self.decoder.decode(handle, own)?);
+                items.extend(block.iter().map(|item| item.materialize(block.as_slice())));
+            }
+            Ok(items)
+        };
+        let next = move || {
+            let some = Vec::from_iter(handles.by_ref().take(READ_AHEAD_BLOCKS));
+            // Nothing else is read ahead.
+            let (end, bytes) = (*some.last()?.offset(), NonZeroU64::new(1 << 20));
+            _ = rustix::fs::fadvise(&self.file, end, bytes, Advice::WillNeed);
+            Some(read(&some))
+        };
+        std::iter::from_fn(next).flatten_ok()
     }
 
     /// `hash` is the filter's hash of `key`. A table has at most one version of a key.
@@ -152,7 +214,8 @@ impl TableReader {
             return Ok(block);
         }
         let block = if wait == Wait::ForDisk || self.is_in_memory {
-            read_block(&self.file, handle)?
+            self.decoder
+                .decode(handle, &read_span(&self.file, (*handle.offset(), handle.size()))?)?
         } else if let Some(block) = self.block_from_page_cache(handle) {
             block
         } else {
@@ -162,7 +225,7 @@ impl TableReader {
             }
             return Err(Error::WouldBlock);
         };
-        let block = DataBlock::new(self.digests.check(handle, block)?);
+        let block = DataBlock::new(block);
         meters::INDEX_READS.file.inc();
         if should_cache {
             self.cache.insert(*handle.offset(), block.clone());
@@ -175,7 +238,7 @@ impl TableReader {
         let mut bytes = vec![0; handle.size() as usize];
         let (to, offset) = (&mut [IoSliceMut::new(&mut bytes)], *handle.offset());
         let length = rustix::io::preadv2(&self.file, to, offset, ReadWriteFlags::NOWAIT).ok()?;
-        Block::from_reader(&mut &bytes[..length], CompressionType::None).ok()
+        self.decoder.decode(handle, &bytes[..length]).ok()
     }
 }
 
@@ -185,6 +248,37 @@ impl Drop for TableReader {
     }
 }
 
-fn read_block(file: &File, handle: BlockHandle) -> Result<Block> {
-    Block::from_file(file, handle, CompressionType::None).map_err(read_error)
+impl Decoder {
+    fn decode(&self, handle: BlockHandle, mut bytes: &[u8]) -> Result<Block> {
+        match self {
+            Self::Encrypted(cipher) => {
+                let mut data = Vec::new();
+                cipher.decrypt((*handle.offset(), 0), bytes, &mut data).ok_or_else(wrong_block)?;
+                let header = Header {
+                    block_type: BlockType::Data,
+                    checksum: Checksum::from_raw(0),
+                    data_length: data.len() as u32,
+                    uncompressed_length: data.len() as u32,
+                };
+                Ok(Block { header, data: data.into() })
+            }
+            Self::Clear(digests) => {
+                let block = Block::from_reader(&mut bytes, CompressionType::None);
+                digests.check(handle, block.map_err(read_error)?)
+            }
+        }
+    }
+}
+
+pub fn path(tree: &Path, id: u64) -> PathBuf {
+    tree.join(FOLDER).join(id.to_string())
+}
+
+fn read_span(file: &File, (offset, size): Span) -> Result<Vec<u8>> {
+    let mut bytes = vec![0; size as usize];
+    file.read_exact_at(&mut bytes, offset).map(|()| bytes).map_err(read_error)
+}
+
+fn wrong_block() -> Error {
+    Error::damaged("a block of the index does not decrypt")
 }

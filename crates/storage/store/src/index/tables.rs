@@ -1,7 +1,4 @@
 //! A checkpoint on disk: sorted runs of immutable tables, and how rows are spelled in them.
-//!
-//! The tables are read directly, not through their tree. A tree makes its readers wait while it
-//! syncs its manifest, and these readers include the executor.
 
 use std::io::{self, ErrorKind};
 use std::mem;
@@ -73,6 +70,12 @@ impl Tables {
             young_bytes: bytes(&trees[0]),
             old_bytes: bytes(old),
             old_live_bytes: read_label(old)?.map_or(0, |label| label.mark.totals.live_bytes),
+            clear_bytes: runs
+                .iter()
+                .flatten()
+                .filter(|it| it.is_clear())
+                .map(|it| it.bytes_on_disk())
+                .sum(),
         };
         let label = read_label(&runs)?.ok_or(Error::damaged("the index has lost its label"))?;
         Ok(Self { runs, label, size, free: Box::new(free) })
@@ -153,14 +156,16 @@ pub fn find(runs: &[Run], key: &[u8], wait: Wait) -> Result<Option<InternalValue
 
 /// The newest item of each key, ascending, with labels and tombstones.
 pub fn all_items(runs: &[Run]) -> impl Iterator<Item = Result<InternalValue>> {
-    let runs = runs.iter().enumerate().map(|(age, run)| {
-        let all = |table| TableReader::range(table, [ROW].into(), [u8::MAX].into(), Wait::ForDisk);
-        run.iter().flat_map(move |table| all(table)).map(move |item| (item, age))
-    });
-    // Errors come first, and none is dropped.
-    let key = |item: &Result<InternalValue>| item.as_ref().ok().map(|it| it.key.user_key.clone());
-    let items = runs.kmerge_by(move |a, b| (key(&a.0), a.1) < (key(&b.0), b.1));
-    items.map(|(item, _)| item).dedup_by(move |a, b| a.is_ok() && key(a) == key(b))
+    fn key(item: &Result<InternalValue>) -> Option<&[u8]> {
+        item.as_ref().ok().map(|it| &*it.key.user_key)
+    }
+    let runs = runs
+        .iter()
+        .enumerate()
+        .map(|(age, run)| run.iter().flat_map(|table| table.items()).map(move |item| (item, age)));
+    // Errors come first, and none is dropped. Boxed, since the heap moves its iterators about.
+    let items = runs.map(Box::new).kmerge_by(|a, b| (key(&a.0), a.1) < (key(&b.0), b.1));
+    items.map(|(item, _)| item).dedup_by(|a, b| a.is_ok() && key(a) == key(b))
 }
 
 fn tables_from<'a>(run: &'a Run, key: &[u8]) -> &'a [Arc<TableReader>] {

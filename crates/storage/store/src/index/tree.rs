@@ -1,132 +1,99 @@
 //! One log-structured merge tree, in a numbered folder of its own.
+//!
+//! ```text
+//! current     the manifest: one encrypted block that lists the tables, replaced by a rename
+//! tables/7    a table. One that the manifest does not list is from a crash, and is deleted
+//! ```
 
-use std::fs;
-use std::panic::AssertUnwindSafe;
+use std::collections::HashSet;
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use lsm_tree::compaction::filter::Context;
-use lsm_tree::compaction::{CompactionFilter, Factory, ItemAccessor, Leveled, Verdict};
-use lsm_tree::config::{HashRatioPolicy, PinningPolicy, RestartIntervalPolicy};
-use lsm_tree::{AbstractTree, AnyTree, Config, SeqNo, SequenceNumberCounter, Table, TableId};
+use itertools::Itertools;
+use lsm_tree::{InternalValue, ValueType};
 use parking_lot::Mutex;
 
 use super::headroom::Headroom;
-use super::inputs::{Inputs, Omissions, Readers};
-use super::table::TableReader;
+use super::levels::{self, Levels, Merge};
+use super::table::{self, Listing, TableReader};
 use super::tables::{
-    CANARY_KEY, DELETED, DERIVED_FIRST_BYTES, DERIVED_KEYS, LABEL_KEY, Label, Run, encode_key,
-    find, is_device_fault, read_error,
+    CANARY_KEY, DELETED, DERIVED_FIRST_BYTES, DERIVED_KEYS, LABEL_KEY, Label, Run, all_items,
+    encode_key, find, read_error,
 };
-use super::{Memtable, digests};
-use crate::{Cache, Error, Result, Wait};
+use super::writer::write_table;
+use super::{Memtable, v8};
+use crate::{Cache, Error, Keyring, Result, Wait};
 
-/// Each table holds its file open twice: 500 million rows of 50 bytes make about 200.
-const TABLE_BYTES: u64 = 128 << 20;
+const MANIFEST: &str = "current";
+const NEXT_MANIFEST: &str = "next";
 
-/// Readers keep hold of whole tables, so a merge may drop every version of a key but the last.
-const KEEP_NO_VERSIONS: SeqNo = SeqNo::MAX;
+/// Each table holds its file open: 500 million rows of 50 bytes make about 400.
+const TABLE_BYTES: u64 = if cfg!(test) { 16 << 10 } else { 64 << 20 };
 
+/// Clones share it. One thread may add to it while another merges.
 #[derive(Clone)]
 pub struct Tree {
     pub number: u64,
-    tree: AnyTree,
-    forgetter: Forgetter,
-    /// Held while a run is added, whose tables are not yet listed.
-    adding: Arc<Mutex<()>>,
+    path: PathBuf,
+    keyring: Keyring,
     cache: Cache,
-    inputs: Arc<Inputs>,
-    /// As of the last change whose tables have been verified.
-    runs: Arc<Mutex<Vec<Run>>>,
+    headroom: Headroom,
+    next_id: Arc<AtomicU64>,
+    /// Held while the manifest is replaced, so that readers of `levels` wait for no disk.
+    changing: Arc<Mutex<()>>,
+    levels: Arc<Mutex<Levels>>,
 }
 
-/// What the library calls during a merge.
-struct Filter {
-    forgetter: Forgetter,
-    inputs: AssertUnwindSafe<Arc<Inputs>>,
-    /// The filter sees every row, so it can end a merge that has run out of room.
-    headroom: AssertUnwindSafe<Headroom>,
-    /// Since it last looked at the disk.
-    passed_bytes: u64,
-    is_last_level: bool,
+/// New tables, which are deleted unless the manifest comes to list them.
+#[derive(Default)]
+struct Unlisted {
+    run: Run,
+    paths: Vec<PathBuf>,
 }
-
-/// Once switched on, turns the marks of deleted rows into tombstones, for a merge to drop.
-#[derive(Clone, Default)]
-struct Forgetter(Arc<AtomicBool>);
 
 impl Tree {
     /// Creates the tree if it is not there.
-    pub fn open(parent: &Path, number: u64, cache: Cache, headroom: Headroom) -> Result<Self> {
+    pub fn open(
+        parent: &Path,
+        number: u64,
+        keyring: Keyring,
+        cache: Cache,
+        headroom: Headroom,
+    ) -> Result<Self> {
         let path = path(parent, number);
-        let is_new = !path.join("current").try_exists().map_err(read_error)?;
-        if !is_new {
-            check_manifest(&path)?;
+        let listed = read_manifest(&path, &keyring)?;
+        folders::create(&path.join(table::FOLDER), folders::PRIVATE)
+            .map_err(lsm_tree::Error::Io)?;
+        let open =
+            |it: &Listing| TableReader::open(&path, it.clone(), &keyring, &cache).map(Arc::new);
+        let levels = Arc::new(Mutex::new(listed.try_map(open)?));
+        let ids = || listed.runs().flatten().map(|it| it.id);
+        let paths = HashSet::<_>::from_iter(ids().map(|id| table::path(&path, id)));
+        for entry in fs::read_dir(path.join(table::FOLDER))? {
+            let unlisted = Some(entry?.path()).filter(|it| !paths.contains(it));
+            unlisted.map(fs::remove_file).transpose().map_err(lsm_tree::Error::Io)?;
         }
-        check_tables_are_files(&path)?;
-        let inputs = Arc::new(Inputs::new(&path)?);
-        let seqno = SequenceNumberCounter::default();
-        let forgetter = Forgetter::default();
-        let tree = Config::new(&path, seqno.clone(), SequenceNumberCounter::default())
-            .with_compaction_filter_factory(Some(Arc::new(Filter::new(
-                &forgetter, &inputs, &headroom,
-            ))))
-            // With its file kept open, a table outlives the removal of its tree.
-            .use_descriptor_table(None)
-            // A `TableReader` does the reading. It holds each filter whole, and fences.
-            .use_cache(Arc::new(lsm_tree::Cache::with_capacity_bytes(0)))
-            .filter_block_pinning_policy(PinningPolicy::all(false))
-            .index_block_pinning_policy(PinningPolicy::all(false))
-            .filter_block_partitioning_policy(PinningPolicy::all(false))
-            .index_block_partitioning_policy(PinningPolicy::all(false))
-            // Nearly all reads are of one key. These spare them a search through each block.
-            .data_block_hash_ratio_policy(HashRatioPolicy::all(1.33))
-            .data_block_restart_interval_policy(RestartIntervalPolicy::all(8))
-            .open()
-            .map_err(|error| if is_new { error.into() } else { read_error(error) })?;
-        seqno.set(tree.get_highest_seqno().map_or(0, |highest| highest + 1));
-        _ = fs::create_dir(path.join(digests::FOLDER));
-        let (adding, runs) = Default::default();
-        let tree = Self { number, tree, forgetter, adding, cache, inputs, runs };
-        tree.refresh(&mut tree.inputs.readers.lock())?;
+        let next_id = Arc::new(ids().max().map_or(0, |id| id + 1).into());
+        let changing = Arc::default();
+        let tree = Self { number, path, keyring, cache, headroom, next_id, changing, levels };
+        tree.remove_leftovers();
         Ok(tree)
     }
 
     /// Newest first.
     pub fn runs(&self) -> Vec<Run> {
-        self.runs.lock().clone()
-    }
-
-    /// Verifies the tables that are new, which may take long, and then lets them be read.
-    fn refresh(&self, readers: &mut Readers) -> Result<()> {
-        self.inputs.check()?;
-        let (version, mut present) = (self.tree.current_version(), Readers::new());
-        let mut reader = |table: &Table| {
-            let open = || TableReader::open(table.clone(), &self.cache).map(Arc::new);
-            let reader = readers.get(&table.id()).cloned().map_or_else(open, Ok)?;
-            present.insert(table.id(), reader.clone());
-            Ok(reader)
-        };
-        let runs = version.iter_levels().flat_map(|level| level.iter());
-        let runs: Vec<Run> =
-            runs.map(|run| run.iter().map(&mut reader).collect()).collect::<Result<_>>()?;
-        // The first level takes what is added, and the others what is merged.
-        let added = version.iter_levels().next().map_or(0, |level| level.iter().count());
-        let (gone, merged) = (without(&self.runs(), &present), without(&runs[added..], readers));
-        self.inputs.verify_output(&gone, &merged)?;
-        digests::remove_all_but(&self.tree.tree_config().path, |id| present.contains_key(&id));
-        *readers = present;
-        let _replaced = std::mem::replace(&mut *self.runs.lock(), runs);
-        Ok(())
+        self.levels.lock().runs().cloned().collect()
     }
 
     pub fn bytes_on_disk(&self) -> u64 {
-        self.tree.current_version().iter_tables().map(|table| table.metadata.file_size).sum()
+        self.levels.lock().runs().map(levels::bytes).sum()
     }
 
     pub fn unmerged_runs(&self) -> usize {
-        self.tree.l0_run_count()
+        self.levels.lock().added.len()
     }
 
     /// Adds one run, durably, and all or nothing. `beneath` is the old tree, if any.
@@ -137,41 +104,38 @@ impl Tree {
         derived: &[u8],
         beneath: &[Run],
     ) -> Result<()> {
-        let _adding = self.adding.lock();
-        let mut run = self.tree.ingestion()?;
-        for (key, row) in memtable.packed() {
+        let rows = memtable.packed().map(|(key, row)| {
             let key = encode_key(key);
-            if row == DELETED && find(beneath, &key, Wait::ForDisk)?.is_none() {
-                run.write_tombstone(key)?;
-            } else {
-                run.write(key, row)?;
-            }
-        }
-        run.write(LABEL_KEY, postcard::to_stdvec(label).expect("a Vec has room"))?;
-        run.write(CANARY_KEY, DELETED)?;
+            let is_gone = row == DELETED && find(beneath, &key, Wait::ForDisk)?.is_none();
+            Ok(item(&key, (!is_gone).then_some(row)))
+        });
+        let label = postcard::to_stdvec(label).expect("a Vec has room");
         let (first, rest) = derived.split_at(derived.len().min(DERIVED_FIRST_BYTES));
-        run.write(DERIVED_KEYS[0], first)?;
-        run.write(DERIVED_KEYS[1], rest)?;
-        let mut readers = self.inputs.readers.lock();
-        run.finish()?;
-        self.refresh(&mut readers)
+        let others = [
+            (LABEL_KEY, &label[..]),
+            (CANARY_KEY, DELETED),
+            (DERIVED_KEYS[0], first),
+            (DERIVED_KEYS[1], rest),
+        ];
+        self.add_items(rows.chain(others.map(|(key, value)| Ok(item(key, Some(value))))))
     }
 
     /// Does one merge, if any is due, and says whether it did.
     pub fn merge_some(&self) -> Result<bool> {
-        let before = self.tree.current_version().id();
-        let strategy = Leveled::default().with_table_target_size(TABLE_BYTES / 2);
-        self.merge(|| self.tree.compact(Arc::new(strategy), KEEP_NO_VERSIONS))?;
-        Ok(self.tree.current_version().id() != before)
+        let due = self.levels.lock().clone().due(TABLE_BYTES);
+        due.map_or(Ok(false), |merge| self.merge(&merge, false).map(|()| true))
+    }
+
+    /// Encrypts one table of format v8, if any is left, and says whether it did.
+    pub fn convert_some(&self) -> Result<bool> {
+        let conversion = self.levels.lock().conversion();
+        conversion.map_or(Ok(false), |merge| self.merge(&merge, false).map(|()| true))
     }
 
     /// Leaves one run, without a trace of the rows that were deleted. No tree may lie beneath.
     pub fn merge_all(&self) -> Result<()> {
-        if self.remembers_deletes()? {
-            self.forgetter.0.store(true, Ordering::Relaxed);
-            self.merge(|| self.tree.major_compact(TABLE_BYTES, KEEP_NO_VERSIONS))?;
-        }
-        Ok(())
+        let all = self.levels.lock().merge_of_all();
+        if self.remembers_deletes()? { self.merge(&all, true) } else { Ok(()) }
     }
 
     /// False after [`Tree::merge_all`].
@@ -179,77 +143,88 @@ impl Tree {
         Ok(find(&self.runs(), CANARY_KEY, Wait::ForDisk)?.is_some())
     }
 
-    fn merge(&self, merge: impl FnOnce() -> lsm_tree::Result<()>) -> Result<()> {
-        self.inputs.verify_before_merge()?;
-        let newest = self.tree.current_version().iter_tables().map(Table::id).max();
-        let merged = merge();
-        if matches!(&merged, Err(lsm_tree::Error::Io(error)) if is_device_fault(error)) {
-            self.inputs.verify_all()?;
-        }
-        let merged = merged.map_err(Error::from);
-        if merged.as_ref().is_err_and(Error::is_disk_full) {
-            self.remove_unlisted_after(newest)?;
-            let mut readers = self.inputs.readers.lock();
-            self.refresh(&mut readers)?;
-            self.inputs.end_doubt();
-        }
-        merged?;
-        self.refresh(&mut self.inputs.readers.lock())
+    fn add_items(&self, items: impl Iterator<Item = Result<InternalValue>>) -> Result<()> {
+        self.commit(self.write_run(items)?, |levels, run| levels.added.insert(0, run.clone()))
     }
 
-    /// The library leaves the tables of a failed merge where they are, until it is opened again.
-    fn remove_unlisted_after(&self, newest: Option<TableId>) -> Result<()> {
-        let (_adding, version) = (self.adding.lock(), self.tree.current_version());
-        let is_left = |id| Some(id) > newest && version.iter_tables().all(|it| it.id() != id);
-        for entry in fs::read_dir(self.tree.tree_config().path.join("tables"))? {
-            let entry = entry?;
-            if entry.file_name().to_str().and_then(|name| name.parse().ok()).is_some_and(is_left) {
-                _ = fs::remove_file(entry.path());
+    fn merge(&self, merge: &Merge, forgets_deletes: bool) -> Result<()> {
+        let inputs = merge.inputs.concat();
+        if matches!(&inputs[..], [only] if !only.is_clear()) && !forgets_deletes {
+            return self.commit(Unlisted::default(), |levels, _| levels.apply(merge, &inputs));
+        }
+        let (is_deepest, mut passed_bytes) = (self.levels.lock().is_deepest(merge), 0);
+        let is_dropped = |item: &InternalValue| {
+            if item.is_tombstone() { is_deepest } else { forgets_deletes && item.value == DELETED }
+        };
+        let items = all_items(&merge.inputs).filter_ok(|it| !is_dropped(it)).map(|item| {
+            let item = item?;
+            passed_bytes += (item.key.user_key.len() + item.value.len()) as u64;
+            if passed_bytes >= self.headroom.step_bytes() {
+                passed_bytes = 0;
+                self.headroom.check_merge()?;
             }
+            Ok(item)
+        });
+        self.commit(self.write_run(items)?, |levels, run| levels.apply(merge, run))?;
+        // One that stays is deleted at the next opening.
+        inputs.iter().for_each(|it| _ = fs::remove_file(table::path(&self.path, it.listing.id)));
+        if inputs.iter().any(|table| table.is_clear()) {
+            self.remove_leftovers();
         }
         Ok(())
     }
-}
 
-impl Filter {
-    fn new(forgetter: &Forgetter, inputs: &Arc<Inputs>, headroom: &Headroom) -> Self {
-        Self {
-            forgetter: forgetter.clone(),
-            inputs: AssertUnwindSafe(inputs.clone()),
-            headroom: AssertUnwindSafe(headroom.clone()),
-            passed_bytes: 0,
-            is_last_level: false,
+    fn write_run(&self, items: impl Iterator<Item = Result<InternalValue>>) -> Result<Unlisted> {
+        let (mut items, mut new) = (items.fuse().peekable(), Unlisted::default());
+        while items.peek().is_some() {
+            let id = self.next_id.fetch_add(1, Ordering::Relaxed);
+            let path = table::path(&self.path, id);
+            new.paths.push(path.clone());
+            let listing = write_table((&path, id), &self.keyring, &mut items, TABLE_BYTES)?;
+            new.run
+                .push(TableReader::open(&self.path, listing, &self.keyring, &self.cache)?.into());
+        }
+        folders::sync(&self.path.join(table::FOLDER)).map_err(lsm_tree::Error::Io)?;
+        Ok(new)
+    }
+
+    fn commit(&self, mut new: Unlisted, change: impl FnOnce(&mut Levels, &Run)) -> Result<()> {
+        let _changing = self.changing.lock();
+        let mut levels = self.levels.lock().clone();
+        change(&mut levels, &new.run);
+        let listed = postcard::to_stdvec(&levels.try_map(|table| Ok(table.listing.clone()))?);
+        let manifest =
+            self.keyring.draw_from_system()?.encrypt_whole(&listed.expect("a Vec has room"));
+        let replace = || -> lsm_tree::Result<()> {
+            let next = self.path.join(NEXT_MANIFEST);
+            let mut file = descriptors::wait_for(|| File::create(&next))?;
+            file.write_all(&manifest)?;
+            file.sync_all()?;
+            fs::rename(next, self.path.join(MANIFEST))?;
+            new.paths.clear();
+            folders::sync(&self.path)?;
+            let _replaced = std::mem::replace(&mut *self.levels.lock(), levels);
+            Ok(())
+        };
+        Ok(replace()?)
+    }
+
+    /// What format v8 kept beside its tables goes with the last of them. It may fail.
+    fn remove_leftovers(&self) {
+        if self.levels.lock().conversion().is_some() {
+            return;
+        }
+        for path in fs::read_dir(&self.path).into_iter().flatten().flatten().map(|it| it.path()) {
+            if ![MANIFEST, NEXT_MANIFEST, table::FOLDER].iter().any(|own| path.ends_with(own)) {
+                _ = if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) };
+            }
         }
     }
 }
 
-impl Factory for Filter {
-    fn name(&self) -> &str {
-        "forgetter"
-    }
-
-    fn make_filter(&self, context: &Context) -> Box<dyn CompactionFilter> {
-        let is_last_level = context.is_last_level;
-        Box::new(Self { is_last_level, ..Self::new(&self.forgetter, &self.inputs, &self.headroom) })
-    }
-}
-
-impl CompactionFilter for Filter {
-    fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> lsm_tree::Result<Verdict> {
-        let value = item.value()?;
-        self.passed_bytes += (item.key().len() + value.len()) as u64;
-        if self.passed_bytes >= self.headroom.step_bytes() {
-            self.passed_bytes = 0;
-            self.headroom.check_merge()?;
-        }
-        let forget = self.forgetter.0.load(Ordering::Relaxed) && value == DELETED;
-        Ok(if forget { Verdict::Remove } else { Verdict::Keep })
-    }
-
-    fn finish(self: Box<Self>) {
-        let deleted_rows = self.forgetter.0.load(Ordering::Relaxed);
-        let omissions = Omissions { tombstones: self.is_last_level, deleted_rows };
-        self.inputs.verify_touched(omissions);
+impl Drop for Unlisted {
+    fn drop(&mut self) {
+        self.paths.iter().for_each(|path| _ = fs::remove_file(path));
     }
 }
 
@@ -257,149 +232,21 @@ pub fn path(parent: &Path, number: u64) -> PathBuf {
     parent.join(number.to_string())
 }
 
-/// It leaves no run empty.
-fn without(runs: &[Run], tables: &Readers) -> Vec<Run> {
-    let rest =
-        |run: &Run| run.iter().filter(|it| !tables.contains_key(&it.id())).cloned().collect();
-    runs.iter().map(rest).filter(|run: &Run| !run.is_empty()).collect()
+fn read_manifest(tree: &Path, keyring: &Keyring) -> Result<Levels<Listing>> {
+    let stored = match fs::read(tree.join(MANIFEST)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Levels::new()),
+        stored => stored.map_err(read_error)?,
+    };
+    let own = || postcard::from_bytes(&keyring.decrypt_whole(&stored)?).ok();
+    let listed = v8::list(tree, &stored)?.or_else(own);
+    listed.ok_or_else(|| Error::damaged("the index's list of tables does not decrypt"))
 }
 
-/// The library writes a checksum of its list of tables, but never checks it, and a flipped bit
-/// there can hide a table or reorder two. `current` holds the list's number, then the checksum.
-fn check_manifest(path: &Path) -> Result<()> {
-    let read = |name: &str| fs::read(path.join(name)).map_err(read_error);
-    let current = read("current")?;
-    if let Some((number, rest)) = current.split_first_chunk()
-        && let Some(checksum) = rest.first_chunk()
-        && let manifest = read(&format!("v{}", u64::from_le_bytes(*number)))?
-        && xxhash_rust::xxh3::xxh3_128(&manifest) == u128::from_le_bytes(*checksum)
-    {
-        return Ok(());
-    }
-    Err(Error::damaged("the index's list of tables fails its checksum"))
-}
-
-/// The library panics at a folder among its tables, such as a careless copy leaves.
-fn check_tables_are_files(path: &Path) -> Result<()> {
-    let mut tables = fs::read_dir(path.join("tables")).into_iter().flatten().map_while(Result::ok);
-    if tables.any(|table| table.path().is_dir()) {
-        return Err(Error::damaged("the index has a folder among its tables"));
-    }
-    Ok(())
+/// None makes a tombstone.
+fn item(key: &[u8], value: Option<&[u8]>) -> InternalValue {
+    let kind = if value.is_some() { ValueType::Value } else { ValueType::Tombstone };
+    InternalValue::from_components(key, value.unwrap_or_default(), 0, kind)
 }
 
 #[cfg(test)]
-mod tests {
-    use config::Tuning;
-    use paxos::{ClusterId, ShardId};
-
-    use super::*;
-    use crate::Options;
-    use crate::index::fences::Fences;
-
-    struct Rig {
-        folder: tempfile::TempDir,
-        tree: Tree,
-    }
-
-    fn open(folder: &Path) -> Result<Tree> {
-        let options = Options::new(ClusterId::default(), ShardId(0), &Tuning::default());
-        Tree::open(folder, 0, options.cache.clone(), Headroom::new(folder, &options))
-    }
-
-    impl Rig {
-        fn with_one_table(row: &str) -> Self {
-            let folder = tempfile::tempdir().unwrap();
-            let tree = open(folder.path()).unwrap();
-            let mut run = tree.tree.ingestion().unwrap();
-            run.write(encode_key(b"key"), row).and_then(|()| run.finish()).unwrap();
-            tree.refresh(&mut tree.inputs.readers.lock()).unwrap();
-            Self { folder, tree }
-        }
-
-        fn table(&self) -> PathBuf {
-            self.folder.path().join("0/tables/0")
-        }
-
-        fn touch(&self) {
-            let copy = self.folder.path().join("copy");
-            fs::copy(self.table(), &copy).and_then(|_| fs::rename(copy, self.table())).unwrap();
-        }
-
-        fn compact(&self) -> lsm_tree::Result<()> {
-            self.tree.tree.major_compact(TABLE_BYTES, KEEP_NO_VERSIONS)
-        }
-
-        fn reopen(self) -> Result<Tree> {
-            drop(self.tree);
-            open(self.folder.path())
-        }
-    }
-
-    #[test]
-    fn a_crash_before_a_doubted_merge_is_compared_is_damage() {
-        let [crashed, compared] = ["row"; 2].map(Rig::with_one_table);
-        crashed.touch();
-        crashed.compact().unwrap();
-        assert!(matches!(crashed.reopen(), Err(Error::Damaged(_))));
-
-        let touch_and_compact = || {
-            compared.touch();
-            compared.compact()
-        };
-        compared.tree.merge(touch_and_compact).unwrap();
-        assert!(compared.reopen().is_ok());
-    }
-
-    #[test]
-    fn a_table_that_was_touched_before_a_merge_makes_no_damage_of_a_stop() {
-        let rig = Rig::with_one_table("row");
-        rig.touch();
-        let compact_and_stop = || rig.compact().and(Err(std::io::Error::other("stopped").into()));
-        assert!(rig.tree.merge(compact_and_stop).is_err());
-        assert!(rig.reopen().is_ok());
-    }
-
-    /// The saved digests still vouch for the file, as they do after rot.
-    #[test]
-    fn a_list_of_blocks_that_has_changed_is_damage() {
-        let [rig, other] = ["row", "longer row"].map(Rig::with_one_table);
-        let table = rig.tree.tree.current_version().iter_tables().next().unwrap().clone();
-        let (list, right) = (table.regions.tli, fs::read(rig.table()).unwrap());
-        let digests = digests::Digests::of(&table, &fs::File::open(rig.table()).unwrap()).unwrap();
-        let read = |bytes: &[u8]| {
-            fs::write(rig.table(), bytes).unwrap();
-            digests.parse_checked(&fs::File::open(rig.table()).unwrap(), list, Fences::read)
-        };
-        assert!(read(&right).is_ok());
-        let (start, size) = (*list.offset() as usize, list.size() as usize);
-        for at in start..start + size {
-            let mut wrong = right.clone();
-            wrong[at] ^= 0x81;
-            assert!(matches!(read(&wrong), Err(Error::Damaged(_))), "byte {at}");
-        }
-        let others = other.tree.tree.current_version().iter_tables().next().unwrap().regions.tli;
-        let others = &fs::read(other.table()).unwrap()[*others.offset() as usize..][..size];
-        assert!(matches!(read(&[&right[..start], others].concat()), Err(Error::Damaged(_))));
-    }
-
-    /// A pipe has the table's name until the merge opens it, and brings it the other table.
-    #[test]
-    fn a_table_that_is_wrong_only_within_a_merge_is_damage() {
-        let [rig, other] = ["row", "bad"].map(Rig::with_one_table);
-        let (table, aside) = (rig.table(), rig.folder.path().join("aside"));
-        let wrong = fs::read(other.table()).unwrap();
-        let merged = rig.tree.merge(|| {
-            fs::rename(&table, &aside)?;
-            rustix::fs::mkfifoat(rustix::fs::CWD, &table, rustix::fs::Mode::RWXU).unwrap();
-            std::thread::spawn(move || {
-                let mut pipe = fs::File::options().write(true).open(&table).unwrap();
-                fs::rename(aside, table).unwrap();
-                _ = std::io::Write::write_all(&mut pipe, &wrong);
-            });
-            rig.compact()
-        });
-        assert!(matches!(merged, Err(Error::Damaged(_))));
-        assert!(matches!(rig.reopen(), Err(Error::Damaged(_))));
-    }
-}
+mod tests;

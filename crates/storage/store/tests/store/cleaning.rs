@@ -265,8 +265,8 @@ fn one_pass_erases_a_deleted_row_from_every_file() {
     const SECRET: &str = "zq-patient-jane-roe";
     let path = tempfile::tempdir().unwrap();
     let holders = |part: &str| {
-        let holds = |file: &_| {
-            let bytes = std::fs::read::<&std::path::PathBuf>(file).unwrap_or_default();
+        let holds = |file: &std::path::Path| {
+            let bytes = crate::rig::read_decrypted(file);
             bytes.windows(SECRET.len()).any(|window| window == SECRET.as_bytes())
         };
         files(&path.path().join(part)).iter().filter(|file| holds(file)).count()

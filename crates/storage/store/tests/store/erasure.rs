@@ -7,14 +7,14 @@ use std::time::{Duration, Instant};
 use store::{Folder, Options, Pass};
 
 use crate::index::{eager, save};
-use crate::rig::{Rig, files};
+use crate::rig::{Rig, files, read_decrypted};
 use crate::script::{Step, delete, put};
 
 type Piece = [u8; 32];
 
-/// Those of `pieces` that some file in `folder` holds.
+/// Those of `pieces` that some file in `folder` holds, encrypted or not.
 fn found_in(folder: &Path, pieces: &HashSet<Piece>) -> HashSet<Piece> {
-    let contents = Vec::from_iter(files(folder).iter().flat_map(std::fs::read));
+    let contents = Vec::from_iter(files(folder).iter().map(|file| read_decrypted(file)));
     let windows = contents.iter().flat_map(|bytes| bytes.windows(size_of::<Piece>()));
     windows.filter_map(|it| pieces.get(it).copied()).collect()
 }
@@ -27,11 +27,17 @@ fn a_pass_over_headers_leaves_no_key_of_a_dead_value_in_any_file() {
     for first in (0..100).step_by(10) {
         save(&mut rig, (first..first + 10).map(|row| put(row, 2000)).collect()).unwrap();
     }
+    let created_keys = |rig: &Rig| {
+        let created = rig.log.iter().flat_map(|it| store::created_values(it).unwrap());
+        HashSet::from_iter(created.map(|it| *it.key.expose()))
+    };
+    // A merge may move them while they are looked for.
+    let (index, keys) = (path.path().join("index"), created_keys(&rig));
+    assert!((0..10).any(|_| found_in(&index, &keys).len() == 100));
     // Too few die for any file of values to be compacted.
     save(&mut rig, vec![delete(7), delete(63), put(95, 2000)]).unwrap();
-    let created = Vec::from_iter(rig.log.iter().flat_map(|it| store::created_values(it).unwrap()));
-    let keys = HashSet::from_iter(created.iter().map(|it| *it.key.expose()));
-    assert_eq!(found_in(&path.path().join("index"), &keys).len(), 101);
+    let keys = created_keys(&rig);
+    assert_eq!(found_in(&path.path().join("log"), &keys).len(), 101);
 
     let records = rig.committed.values().map(|(_, body)| *body.first_chunk().unwrap()).collect();
     assert!(found_in(path.path(), &records).is_empty(), "a record is in the clear");

@@ -55,9 +55,13 @@ fn index_files(folder: &Path) -> Vec<PathBuf> {
 /// The table that the first round wrote.
 const TABLE: &str = "index/0/tables/1";
 
-/// Some file systems keep times to a few milliseconds only.
-fn await_next_ctime() {
-    std::thread::sleep(Duration::from_millis(20));
+/// A merge reads the file that was opened at first, whatever has its name by then.
+fn merge_away(own: &TempDir, rig: &mut Rig) {
+    (0..100).try_for_each(|_| save(rig, vec![put("a250", 1)])).unwrap();
+    rig.resume(rig.folder.open().unwrap());
+    assert!(!own.path().join(TABLE).exists());
+    rig.settle();
+    rig.check();
 }
 
 fn is_damage<T>(result: Result<T>) -> bool {
@@ -82,7 +86,7 @@ fn no_file_of_another_index_gives_a_wrong_answer() {
 }
 
 #[test]
-fn saved_digests_do_not_vouch_for_a_table_that_was_overwritten() {
+fn a_block_of_another_table_is_damage() {
     let [(own, rig), (other, other_rig)] = ['a', 'b'].map(|letter| filled(letter, 1));
     drop((rig, other_rig));
     // Only data blocks, which opening the table does not read.
@@ -90,9 +94,23 @@ fn saved_digests_do_not_vouch_for_a_table_that_was_overwritten() {
         (fs::read(own.path().join(TABLE)).unwrap(), fs::read(other.path().join(TABLE)).unwrap());
     let second_block = bytes.windows(4).skip(1).position(|it| *it == bytes[..4]).unwrap() + 1;
     bytes[..second_block].copy_from_slice(&others[..second_block]);
-    await_next_ctime();
     fs::write(own.path().join(TABLE), bytes).unwrap();
-    assert!(is_damage(Folder::lock(own.path(), eager()).unwrap().open()));
+    let store = Folder::lock(own.path(), eager()).unwrap().open();
+    assert!(is_damage(store.and_then(|it| it.reader.snapshot().get(b"a000/0"))));
+}
+
+#[test]
+fn a_block_from_elsewhere_in_its_table_is_damage() {
+    let (own, rig) = filled('a', 1);
+    let mut bytes = fs::read(own.path().join(TABLE)).unwrap();
+    let starts =
+        Vec::from_iter((0..bytes.len()).filter(|&at| bytes[at..].starts_with(&bytes[..20])));
+    // The last block of rows is the shortest, and comes before the filter and the fences.
+    let [.., last, end, _] = starts[..] else { panic!("too few blocks") };
+    assert!(last > 0 && end - last <= starts[1]);
+    bytes.copy_within(last..end, 0);
+    fs::write(own.path().join(TABLE), bytes).unwrap();
+    assert!(is_damage(rig.reader.snapshot().get(b"a000/0")));
 }
 
 #[test]
@@ -106,10 +124,7 @@ fn a_table_that_is_overwritten_while_it_is_open_is_not_read() {
 fn a_merge_does_not_adopt_a_table_that_was_replaced() {
     let [(own, mut rig), (other, _other_rig)] = ['a', 'b'].map(|letter| filled(letter, 1));
     fs::rename(other.path().join(TABLE), own.path().join(TABLE)).unwrap();
-    assert!(is_damage((0..100).try_for_each(|_| save(&mut rig, vec![put("a250", 1)]))));
-    drop(rig);
-    // As after a crash, before the keeper could start over.
-    assert!(is_damage(Folder::lock(own.path(), eager()).unwrap().open()));
+    merge_away(&own, &mut rig);
 }
 
 #[test]
@@ -122,7 +137,7 @@ fn a_table_that_was_replaced_by_its_own_copy_raises_no_alarm() {
     rig.check();
 }
 
-/// A pipe has the table's name until the merge opens it, and brings it the other table.
+/// A pipe has the table's name until anyone opens it, and brings the other table.
 #[test]
 fn a_merge_does_not_adopt_a_table_that_is_put_right_before_it_ends() {
     let [(own, mut rig), (other, _other_rig)] = ['a', 'b'].map(|letter| filled(letter, 1));
@@ -135,9 +150,7 @@ fn a_merge_does_not_adopt_a_table_that_is_put_right_before_it_ends() {
         fs::rename(aside, table).unwrap();
         _ = pipe.write_all(&wrong);
     });
-    assert!(is_damage((0..100).try_for_each(|_| save(&mut rig, vec![put("a250", 1)]))));
-    drop(rig);
-    assert!(is_damage(Folder::lock(own.path(), eager()).unwrap().open()));
+    merge_away(&own, &mut rig);
 }
 
 /// As by `chmod -R`, through merges of both trees that meet deleted rows.

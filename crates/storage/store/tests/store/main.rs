@@ -5,6 +5,7 @@ mod cache;
 mod census;
 mod cleaning;
 mod damage;
+mod encryption;
 mod erasure;
 mod false_values;
 mod index;

@@ -51,6 +51,12 @@ pub fn in_memory(options: &Options) -> (Folder, Arc<MemoryDisk>, Arc<MemoryIndex
     (Folder::new(disk.clone(), index.clone(), options.clone()), disk, index)
 }
 
+/// A file's bytes, and then all that its keeper could decrypt of them.
+pub fn read_decrypted(file: &Path) -> Vec<u8> {
+    let stored = std::fs::read(file).unwrap_or_default();
+    [&stored[..], &store::Keyring::default().reveal(&stored)].concat()
+}
+
 pub fn files(folder: &Path) -> Vec<PathBuf> {
     let paths = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()

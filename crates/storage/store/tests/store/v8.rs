@@ -149,3 +149,29 @@ fn a_power_cut_at_any_step_of_the_conversion_loses_nothing() {
         }
     }
 }
+
+/// Garbage is made faster than one step of the maintainer frees it, so a compaction is always due.
+#[test]
+fn a_lasting_load_does_not_put_the_conversion_off() {
+    let disk = Arc::new(MemoryDisk::new());
+    let open =
+        || Values::open(disk.clone(), ::values::Options { file_bytes: 4000, owner: 7 }).unwrap();
+    let at = |slot| Address::first_of(Slot(slot));
+    let write = |values: &Values, slots: Range<u64>| {
+        let mut appender = values.appender();
+        slots.for_each(|slot| appender.append(at(slot), &[&[1; 1000]]).unwrap());
+        appender.close().unwrap();
+    };
+    write(&open(), 0..40);
+    value_files(&disk).iter().for_each(|it| disk.rename(it, &it.replace(".v3.", ".v2.")).unwrap());
+    let values = open();
+    let mut compactor = values.compactor().converting(Box::new(|payload| Ok(payload.into())));
+    compactor.allow_garbage(0);
+    for first in (40..).step_by(4).take(100) {
+        write(&values, first..first + 4);
+        compactor.release(at(first)..at(first + 4), &[at(first)]).unwrap();
+        compactor.allow_conversion(4000);
+        compactor.step().unwrap();
+    }
+    assert_eq!(values.old_bytes(), 0);
+}

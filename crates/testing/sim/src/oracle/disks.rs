@@ -63,7 +63,7 @@ impl Values {
         let files = files.expect("reads work");
         self.of(Slot(0)..end).filter(|(_, life)| life.outlives(as_of)).all(|(address, life)| {
             let stored = files.get(address).expect("reads work").unwrap_or_default();
-            stored == life.body.as_bytes()
+            is_stored_form(&stored, life.body.as_bytes())
         })
     }
 
@@ -95,4 +95,14 @@ impl Values {
         let bytes: u64 = files.filter(|it| values::is_value_file(&it.0)).map(|it| it.1).sum();
         bytes <= live + unreleased.map(size).sum::<u64>() + room
     }
+}
+
+/// A key that a sealed value has must lie encrypted after it, and not in its place.
+fn is_stored_form(stored: &[u8], sealed: &[u8]) -> bool {
+    let key = dealing::Sealed::place_of_key(sealed).unwrap_or_default();
+    let blanked = [&sealed[..key.start], &vec![0; key.len()], &sealed[key.end..]].concat();
+    let rest = stored.strip_prefix(&blanked[..]);
+    rest.is_some_and(|it| {
+        it.is_empty() == key.is_empty() && store::Keyring::default().reveal(it) == sealed[key]
+    })
 }

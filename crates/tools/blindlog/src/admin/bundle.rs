@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use config::{Cluster, Role};
-use keeper_server::{shard_key, signing_key, site_key};
+use keeper_server::{disk_key, shard_key, signing_key, site_key};
 use net::pki;
 
 use crate::output::say;
@@ -127,7 +127,8 @@ fn copies(cluster: &Cluster, holder: &str) -> Vec<(PathBuf, PathBuf)> {
     let names = pki::files_of(cluster, if role.is_some() { holder } else { pki::CLIENT });
     let mut files = Vec::from_iter(pki::files_of(cluster, holder).into_iter().zip(names));
     if role == Some(Role::Keeper) {
-        let keys = keepers_keys(cluster).into_iter().filter(|path| path.exists());
+        let keys = keepers_keys(cluster).into_iter().chain([disk_key::salvage_path(cluster)]);
+        let keys = keys.filter(|path| path.exists());
         files.extend(keys.map(|path| (path.clone(), path)));
     }
     files.into_iter().map(|(from, name)| (from, inside(cluster, holder, &name))).collect()

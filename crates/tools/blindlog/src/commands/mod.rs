@@ -5,6 +5,7 @@ pub mod backup;
 pub mod cert;
 pub mod declare_lost;
 pub mod dev;
+pub mod disk_key;
 pub mod fetch;
 pub mod import;
 pub mod init;

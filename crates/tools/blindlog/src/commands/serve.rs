@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use config::{Cluster, Node, Role};
 use dealing::ShardKey;
+use keeper_server::disk_key::Source;
 use keeper_server::shard_key::ShardMap;
 use records::{Records, Retention};
 
@@ -34,6 +35,8 @@ pub struct Args {
     /// [default: 4 for a keeper, else 1; at most one per core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
+    #[command(flatten)]
+    disk_key: super::disk_key::SourceArgs,
     /// How to write the log, which goes to stderr
     #[arg(long, value_name = "FORMAT", default_value = "text")]
     pub log_format: crate::process::logging::Format,
@@ -41,6 +44,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let cluster = Cluster::load(&absolute(&args.config)?)?;
+    let disk_key = args.disk_key.resolve(&cluster, &args.node)?;
     // The index's library panics if the working directory has been deleted.
     std::env::set_current_dir("/")?;
     let node = find_node(&cluster, &args.node)?.clone();
@@ -58,7 +62,7 @@ pub fn run(args: Args) -> Result<()> {
     crate::stamp::claim(&cluster.data_dir(&node.name), &cluster, node.role)?;
     let threads = threads.min(std::thread::available_parallelism()?.get());
     open_files::plan(net::load_view(&cluster, &node.name).latest(), &node, threads)?;
-    crate::process::run_on(threads, play_role(cluster, &node, threads))
+    crate::process::run_on(threads, play_role(cluster, &node, threads, disk_key))
 }
 
 /// It does not pass through the working directory by `..`. The file itself is not resolved, since the
@@ -70,7 +74,7 @@ fn absolute(file: &Path) -> Result<PathBuf> {
     Ok(climbs.then(resolved).flatten().unwrap_or(whole))
 }
 
-async fn play_role(cluster: Cluster, node: &Node, threads: usize) -> Result<()> {
+async fn play_role(cluster: Cluster, node: &Node, threads: usize, disk_key: Source) -> Result<()> {
     let mut stop_request = std::pin::pin!(crate::process::signals::stop_request()?);
     crate::process::signals::survive_reload_requests()?;
     match node.role {
@@ -81,7 +85,7 @@ async fn play_role(cluster: Cluster, node: &Node, threads: usize) -> Result<()> 
         Role::Keeper => {
             let shard_map = ShardMap::load(&cluster)?;
             let (keeper, opening) = tokio::select! {
-                prepared = prepare_keeper(cluster, node, shard_map.key().cloned()) => prepared?,
+                prepared = prepare_keeper(cluster, node, disk_key, shard_map.key().cloned()) => prepared?,
                 () = &mut stop_request => return Ok(()),
             };
             let mut opening = std::pin::pin!(opening);
@@ -132,6 +136,7 @@ async fn run_acceptor(cluster: Cluster, node: &Node, threads: usize) -> Result<(
 async fn prepare_keeper(
     cluster: Cluster,
     node: &Node,
+    disk_key: Source,
     shard_key: Option<ShardKey>,
 ) -> Result<(keeper_server::Host, impl Future<Output = Result<()>>)> {
     let has_branches = cluster.partitioning.has_branches();
@@ -140,7 +145,7 @@ async fn prepare_keeper(
         let retention = move || retention(&identity);
         Records::following(retention).with_branches(has_branches).with_shard_key(shard_key.clone())
     };
-    keeper_server::prepare(cluster, &node.name, records).await
+    keeper_server::prepare(cluster, &node.name, disk_key, records).await
 }
 
 /// One keeper erases history for all. It may have started beside an old file, or one with an edit

@@ -46,6 +46,8 @@ pub struct NodeReport {
     pub values_missing: Option<u64>,
     /// Of its headers and values, or shares and fragments.
     pub log_bytes: Option<u64>,
+    /// Of a keeper's files from before the upgrade that are not encrypted yet.
+    pub clear_bytes: Option<u64>,
     /// Of the shards in which it is catching up.
     pub percent_done: Option<u64>,
     /// What keepers have caught this acceptor doing.
@@ -141,6 +143,9 @@ impl NodeReport {
             slots_behind: sum(places.iter().filter_map(|&place| Some(lag(place)?.slots))),
             values_missing: sum(places.iter().filter_map(|&place| Some(lag(place)?.values))),
             log_bytes: sum(log_bytes),
+            clear_bytes: sum(places
+                .iter()
+                .filter_map(|(_, it)| Some(it.keeper.as_ref()?.clear_bytes))),
             percent_done: progress.map(|it| it.percent),
             offences,
             warnings,
@@ -278,6 +283,9 @@ fn troubles(answer: &Answer, places: &[Place]) -> Vec<String> {
         left_out.map(|what| format!("waiting for {what}")).next(),
         count(sum(places.iter().map(|(survey, seen)| survey.damaged_slots(seen))), "damaged slot"),
         is_low.then(|| "low on space".to_owned()),
+        (sum(keepers().map(|it| it.clear_bytes)).filter(|&bytes| bytes > 0)).map(|bytes| {
+            format!("{} of its files are not encrypted yet", bytesize::ByteSize(bytes))
+        }),
         (places.iter().any(|(_, seen)| seen.awaits_room()))
             .then(|| "it has no room to catch up".to_owned()),
         (keepers().any(|it| it.unfit && it.state == keeper::State::Standby))

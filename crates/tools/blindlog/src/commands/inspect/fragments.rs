@@ -38,7 +38,7 @@ impl Fragments {
     pub fn add(&mut self, fragment: Fragment) {
         self.bytes += fragment.body.len() as u64;
         *self.sizes.entry(fragment.body.len()).or_default() += 1;
-        self.whole_values += usize::from(Sealed::is_well_formed(&fragment.body));
+        self.whole_values += usize::from(Sealed::has_magic(&fragment.body));
         if !self.seen.is_copy(&fragment) {
             self.noise.add(&fragment.body);
         }

@@ -234,7 +234,8 @@ fn mark_branches(
 
 fn lock_new_folder(cluster: &Cluster, shard: &Shard) -> Result<Folder> {
     let path = cluster.shard_dir(&shard.keepers[0], shard.id);
-    Folder::lock(&path, new_store::options(cluster, shard.id))
+    let keyring = keeper_server::disk_key::unlock_salvage(cluster, &shard.keepers[0])?;
+    Folder::lock(&path, store::Options { keyring, ..new_store::options(cluster, shard.id) })
         .with_context(|| format!("cannot create {}", path.display()))
 }
 

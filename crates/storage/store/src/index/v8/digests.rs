@@ -4,39 +4,36 @@
 //! The manifest has a checksum of each whole file. So a table is read through once and compared
 //! with that, and the checksum of each block is noted. Every later read must find the same.
 //!
-//! The notes are saved, with the file's inode and time of change, so that a restart reads through
-//! only the tables that someone has touched. They are a cache: without them it reads them all.
+//! Format v8 saved the notes, with the file's inode and time of change. So only the tables that
+//! someone has touched since are read through.
 
 use std::fs::{self, File, Metadata};
 use std::io::{self, BufReader, Read};
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-use lsm_tree::Table;
 use lsm_tree::coding::Decode;
 use lsm_tree::table::block::Header;
 use lsm_tree::table::{Block, BlockHandle};
-use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
-use super::tables::read_error;
+use super::ClearTable;
+use crate::index::tables::read_error;
 use crate::{Error, Result};
 
 /// Beside the library's folder of tables, with a file of the same name for each.
-pub const FOLDER: &str = "digests";
+const FOLDER: &str = "digests";
 
 const READ_BYTES: usize = 1 << 20;
 
 pub struct Digests {
-    /// Of the file when it last had the checksum in the manifest.
-    stat: Mutex<FileStat>,
     /// The offset of each block, ascending, and a part of its checksum.
     blocks: Vec<(u32, u32)>,
 }
 
 /// No write, copy or rename leaves these as they were.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Deserialize)]
 struct FileStat {
     inode: u64,
     bytes: u64,
@@ -51,9 +48,9 @@ struct At<'a>(&'a File, u64);
 
 impl Digests {
     /// Fails unless `file` is the one that the manifest means by `table`.
-    pub fn of(table: &Table, file: &File) -> Result<Self> {
-        let stat = FileStat::of(file.metadata())?;
-        Self::load(table, stat).map_or_else(|| Self::read_through(table, file), Ok)
+    pub fn of(tree: &Path, id: u64, table: ClearTable, file: &File) -> Result<Self> {
+        let (path, stat) = (tree.join(FOLDER).join(id.to_string()), FileStat::of(file.metadata())?);
+        Self::load(&path, table, stat).map_or_else(|| Self::read_through(table, file), Ok)
     }
 
     /// Fails unless `block`, which was read at `handle`, is the one that was there at first.
@@ -84,57 +81,32 @@ impl Digests {
         Err(Error::damaged("a block of the index belongs to another table"))
     }
 
-    pub fn is_file_untouched(&self, table: &Table) -> bool {
-        FileStat::of(fs::metadata(&*table.path)).is_ok_and(|stat| stat == *self.stat.lock())
-    }
-
-    /// Reads through the file that has the table's name now.
-    pub fn verify_file(&self, table: &Table) -> Result<()> {
-        let file = descriptors::wait_for(|| File::open(&*table.path)).map_err(read_error)?;
-        *self.stat.lock() = Self::read_through(table, &file)?.stat.into_inner();
-        Ok(())
-    }
-
-    fn read_through(table: &Table, file: &File) -> Result<Self> {
-        let (stat, mut blocks) = (FileStat::of(file.metadata())?, Vec::new());
+    fn read_through(table: ClearTable, file: &File) -> Result<Self> {
         let mut reader = Hashing(BufReader::with_capacity(READ_BYTES, file), Xxh3Default::new());
         // Blocks follow each other up to the format's number, a byte that precedes the metadata.
-        let mut offset = 0;
-        while offset + 1 < *table.regions.metadata.offset() {
+        let (mut offset, mut blocks) = (0, Vec::new());
+        while offset + 1 < table.metadata_offset {
             let (header, ()) = stream_block(&mut reader, |_| Ok(()))?;
             blocks.push((u32::try_from(offset).map_err(Error::damaged)?, digest(&header)));
             offset += Header::serialized_len() as u64 + u64::from(header.data_length);
         }
         io::copy(&mut reader, &mut io::sink()).map_err(read_error)?;
-        let checksum = reader.1.digest128();
-        if checksum != table.checksum().into_u128() {
-            let path = table.path.display();
-            return Err(Error::damaged(format!("{path} is not the table that the index lists")));
+        if reader.1.digest128() != table.checksum {
+            return Err(Error::damaged("a table is not the one that the index lists"));
         }
         blocks.shrink_to_fit();
-        let digests = Self { stat: Mutex::new(stat), blocks };
-        digests.save(table);
-        Ok(digests)
+        Ok(Self { blocks })
     }
 
     /// None unless they were saved for this very file.
-    fn load(table: &Table, stat: FileStat) -> Option<Self> {
-        let saved = fs::read(path(table)).ok()?;
+    fn load(path: &Path, table: ClearTable, stat: FileStat) -> Option<Self> {
+        let saved = fs::read(path).ok()?;
         let (bytes, checksum) = saved.split_last_chunk()?;
         if xxh3_64(bytes) != u64::from_le_bytes(*checksum) {
             return None;
         }
         let (checksum, saved_stat, blocks) = postcard::from_bytes(bytes).ok()?;
-        ((checksum, saved_stat) == (table.checksum().into_u128(), stat))
-            .then(|| Self { stat: Mutex::new(stat), blocks })
-    }
-
-    /// Needs no sync, and may fail.
-    fn save(&self, table: &Table) {
-        let saved = (table.checksum().into_u128(), *self.stat.lock(), &self.blocks);
-        let mut bytes = postcard::to_stdvec(&saved).expect("a Vec has room");
-        bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        _ = fs::write(path(table), bytes);
+        ((checksum, saved_stat) == (table.checksum, stat)).then_some(Self { blocks })
     }
 }
 
@@ -155,20 +127,6 @@ impl Read for At<'_> {
     fn read(&mut self, to: &mut [u8]) -> io::Result<usize> {
         self.0.read_at(to, self.1).inspect(|&length| self.1 += length as u64)
     }
-}
-
-/// Removes the saved digests of the tables that `tree` no longer has. It may fail.
-pub fn remove_all_but(tree: &Path, is_kept: impl Fn(u64) -> bool) {
-    for entry in fs::read_dir(tree.join(FOLDER)).into_iter().flatten().flatten() {
-        if !entry.file_name().to_str().and_then(|name| name.parse().ok()).is_some_and(&is_kept) {
-            _ = fs::remove_file(entry.path());
-        }
-    }
-}
-
-fn path(table: &Table) -> PathBuf {
-    let tables = table.path.parent().expect("a table lies in a folder");
-    tables.with_file_name(FOLDER).join(table.id().to_string())
 }
 
 /// Reads the next block to its end without holding it, and fails unless it has its own checksum.

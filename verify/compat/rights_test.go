@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	v3 "go.etcd.io/etcd/client/v3"
 
@@ -87,6 +88,10 @@ func TestRights(t *testing.T) {
 	watch := client.Watch(watching, rw, v3.WithPrefix(), v3.WithCreatedNotify())
 	if created := <-watch; !created.Created || created.Canceled {
 		t.Errorf("watch: %v", created)
+	}
+
+	if err := client.ActiveConnection().Invoke(bounded(t), "/etcdserverpb.Loader/Load", &pb.StatusRequest{}, &pb.StatusRequest{}); !errors.Is(rpctypes.Error(err), rpctypes.ErrPermissionDenied) {
+		t.Errorf("a client that is no administrator asked about a load, and got %v", err)
 	}
 
 	// From here on, the connection stays open.

@@ -8,7 +8,7 @@ use config::{Cluster, Partitioning};
 use etcd_proto::load_request::Step;
 use etcd_proto::loader_client::LoaderClient;
 use etcd_proto::{LoadBegin, LoadRequest, LoadResponse};
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use keeper_server::shard_key::ShardMap;
 use paxos::ShardId;
 
@@ -66,7 +66,13 @@ impl Target {
             let begin = LoadBegin { origin: origin.to_owned(), previous_run: state.run };
             self.take(shard, run, Some(Step::Begin(begin)))
         });
-        try_join_all(begin).await?;
+        if let Some(error) = join_all(begin).await.into_iter().find_map(Result::err) {
+            // A client has written to one shard just now, so the others must not stay closed.
+            if self.states().await?.iter().any(|it| it.phase() == Phase::InUse) {
+                self.abandon().await?;
+            }
+            return Err(error);
+        }
         Ok(Load::new(self.clone(), run))
     }
 

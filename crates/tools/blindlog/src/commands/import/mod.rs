@@ -83,7 +83,14 @@ pub async fn run(args: Args) -> Result<()> {
     let origin = format!("import from cluster {id:016x}");
     let import = Import { source, target, origin, drops_leases: args.drop_leases };
 
-    if !import.target.finish_opening(&import.origin).await? {
+    if import.target.finish_opening(&import.origin).await? {
+        let copied = import.target.states().await?[0].revision;
+        ensure!(
+            at_first.values().all(|&revision| revision <= copied),
+            "the new cluster is open at revision {copied}, where an earlier run began to open it, \
+             but the source has taken writes since, which it lacks"
+        );
+    } else {
         let has_shards = at_first.len() > 1;
         let switch_over = SwitchOver::new(args.yes, args.follow, at_first);
         let filled = match has_shards {

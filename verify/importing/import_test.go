@@ -101,7 +101,7 @@ func TestLeasesAndCompactionOnTheWayFromEtcdIntoShards(t *testing.T) {
 
 	run := from.importInto(t, c, "--drop-leases", "--follow")
 	run.awaitText(ready)
-	run.end(syscall.SIGINT)
+	run.end(syscall.SIGTERM) // not SIGINT, which a background job inherits as ignored
 	oldest := fill(t, from.Client, 100)
 	compact(t, from, oldest)
 	newest := fill(t, from.Client, 1000)

@@ -21,7 +21,7 @@ use crate::source::ZERO;
 use crate::{KeyValue, Rows, Source, bytes_of};
 
 const SPAN_REVISIONS: i64 = 1000;
-const SPAN_BYTES_MAX: usize = 32 << 20;
+const SPAN_BYTES_MAX: usize = 128 << 20;
 const WAVE_SPANS_MAX: usize = 64;
 const WAVE_BYTES: usize = 512 << 20;
 const READ_AHEAD_BYTES: usize = 256 << 20;
@@ -45,7 +45,9 @@ impl Source {
             let mut spans_max = 1;
             while let behind @ SPAN_REVISIONS.. = source.revision().await? - revision {
                 let starts = (revision..=revision + behind - SPAN_REVISIONS).step_by(SPAN_REVISIONS as usize);
-                let wave = try_join_all(starts.take(spans_max).map(|it| source.span_after(it))).await?;
+                // Revisions may be much larger than those of the last wave.
+                let bytes_max = SPAN_BYTES_MAX.min(2 * WAVE_BYTES / spans_max);
+                let wave = try_join_all(starts.take(spans_max).map(|it| source.span_after(it, bytes_max))).await?;
                 let span_bytes = wave.iter().map(bytes_of).max().unwrap_or(1);
                 spans_max = match span_bytes {
                     SPAN_BYTES_MAX.. => 1,
@@ -80,10 +82,10 @@ impl Source {
     }
 
     /// At least one revision, and no more than [`SPAN_REVISIONS`].
-    async fn span_after(&self, revision: i64) -> Result<Vec<KeyValue>> {
+    async fn span_after(&self, revision: i64, bytes_max: usize) -> Result<Vec<KeyValue>> {
         let (mut watch, last) = (Watch::after(self, revision), revision + SPAN_REVISIONS);
         let (mut span, mut bytes) = (Vec::new(), 0);
-        while watch.reached < last && bytes < SPAN_BYTES_MAX {
+        while watch.reached < last && bytes < bytes_max {
             let changes = watch.next().await?;
             bytes += bytes_of(&changes);
             span.extend(changes.into_iter().filter(|it| it.mod_revision <= last));

@@ -7,3 +7,4 @@
 - [slips](../slips.md): refusing values that cannot be meant while stored files go on opening, when commands ask, and how much history is kept.
 - [ordinary-infrastructure](../ordinary-infrastructure.md): requests that are not gRPC, a stalled log, `/health`, slow names, and ends of connections.
 - [backups](../backups.md): a client that follows each shard, a copy that needs no history, and a chain of sealed entries.
+- [import](../import.md): loading rows with their own revisions through the log, reading old sources quickly, the switch-over, and packages.

@@ -17,7 +17,7 @@ pub(crate) struct Limits {
     pub slow_link: Duration,
     /// 250 ms for a sync.
     pub slow_disk: Duration,
-    /// 600 ms: how long a leader must be slower than a rival.
+    /// 400 ms: how long a leader must be slower than a rival.
     pub wait: Duration,
     /// 1.05 s. An acceptor that has not answered, or a job that has not moved, has then stalled.
     pub silence: Duration,
@@ -44,7 +44,7 @@ impl Limits {
             tick: timing.heartbeat,
             slow_link: timing.heartbeat * 2,
             slow_disk: timing.heartbeat * 5,
-            wait: timing.heartbeat * 12,
+            wait: timing.heartbeat * 8,
             silence: timing.silence,
             grace: timeout * 2,
             hung: timing.stall,

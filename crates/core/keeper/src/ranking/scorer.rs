@@ -107,9 +107,9 @@ impl Scorer {
                 // A keeper that could not take over has nothing to show.
                 let leader =
                     scene.leader.filter(|it| it.ability <= own.ability).unwrap_or_default();
-                let asked = (resource.of(&leader), resource.is_slow(&leader, limits));
-                let padding = trial.take(asked, lag, limits, now);
-                reading.passes_trial = trial.is_passing(lag, limits, now) && asked.0.asks_for_trial;
+                let padding = trial.take(resource, &leader, lag, limits, now);
+                reading.passes_trial =
+                    trial.is_passing(lag, limits, now) && resource.of(&leader).asks_for_trial;
                 return (reading, padding);
             }
             let is_slow = resource.is_slow(own, limits);

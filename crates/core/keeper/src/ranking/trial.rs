@@ -6,9 +6,10 @@
 
 use std::time::Duration;
 
-use paxos::Reading;
+use paxos::Score;
 
 use super::limits::Limits;
+use super::order::Resource;
 
 // In ticks.
 /// The padding and TCP's window take this long to grow.
@@ -20,8 +21,9 @@ const FAILING_LAG: u32 = 6;
 #[derive(Default)]
 pub(super) struct Trial {
     begun_at: Option<Duration>,
-    /// Of the present trial, or else the last: its rate, and whether the leader was slow meanwhile.
+    /// Of the present trial, or else the last: its rate, the leader's load, and whether that was slow.
     bytes_per_second: u32,
+    load: u32,
     was_leader_slow: bool,
     ended_at: Duration,
     pause: Duration,
@@ -36,18 +38,21 @@ impl Trial {
     /// A standby's side. Returns the rate to pad at.
     pub fn take(
         &mut self,
-        (leader, is_leader_slow): (Reading, bool),
+        resource: Resource,
+        leader: &Score,
         lag: Duration,
         limits: &Limits,
         now: Duration,
     ) -> u32 {
+        let (load, is_leader_slow) =
+            (leader.link.trial_bytes_per_second, resource.is_slow(leader, limits));
+        let leader = resource.of(leader);
         // Its rate as a leader may have been only one shard's part of the machine's.
         let retest = self.owed_bytes_per_second.map(|it| it.max(leader.trial_bytes_per_second / 2));
         let wanted = leader.asks_for_trial.then_some(leader.trial_bytes_per_second).max(retest);
-        if let Some(rate) = wanted {
+        if wanted.is_some() {
             self.wanted_at = now;
-            let is_news =
-                rate < self.bytes_per_second / 2 || is_leader_slow && !self.was_leader_slow;
+            let is_news = load < self.load / 2 || is_leader_slow && !self.was_leader_slow;
             let pause = if is_news { self.pause.min(limits.tick * WARM_UP) } else { self.pause };
             if self.begun_at.is_none() && now - self.ended_at >= pause {
                 (self.begun_at, self.was_leader_slow) = (Some(now), false);
@@ -58,6 +63,7 @@ impl Trial {
         let Some(begun_at) = self.begun_at else { return 0 };
         self.bytes_per_second = wanted.unwrap_or(self.bytes_per_second);
         self.was_leader_slow |= is_leader_slow;
+        self.load = load;
         let has_failed = lag > limits.tick * FAILING_LAG;
         if !has_failed && now - begun_at < if is_leader_slow { limits.hung } else { limits.grace } {
             return self.bytes_per_second;
@@ -66,7 +72,7 @@ impl Trial {
         // The debt fades, or a keeper with a smaller machine would never be done with trials.
         let owed = self.owed_bytes_per_second.filter(|_| has_failed).map(|it| it - it / 16);
         let pause_max = if owed.is_some() { limits.long / 4 } else { limits.long };
-        self.pause = (self.pause * 4).clamp(limits.wait, pause_max);
+        self.pause = (self.pause * 4).clamp(limits.grace / 2, pause_max);
         (self.begun_at, self.ended_at, self.owed_bytes_per_second) = (None, now, owed);
         0
     }

@@ -330,11 +330,11 @@ fn a_newcomer_that_hears_no_other_keeper_lets_them_lead() {
 #[test]
 fn a_newcomer_that_hears_no_other_keeper_waits_out_their_restart() {
     let mut story = moving_to_a_deaf_keeper();
-    story.require("it to open the shard", |world| world.keepers[3].usage().is_some());
+    let promised = story.world.acceptors[0].promised();
     let back_at = story.world.cx.now + 2000 * MS;
     (0..3).for_each(|id| story.world.cut_power(keeper(id), back_at));
     story.wait(2000 * MS);
-    assert_eq!(story.world.leader(), None);
+    assert_eq!(story.world.acceptors[0].promised(), promised);
 }
 
 #[test]

@@ -4,7 +4,7 @@
 //! and Hahne (1998). So one alone gets three quarters of the pool, and the next still finds room.
 //! Within a client's part, a connection must leave room in the same way for those that hold less.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -35,9 +35,9 @@ struct State {
     client_max: usize,
     capacity: usize,
     taken: usize,
-    held: HashMap<ClientId, usize>,
+    held: BTreeMap<ClientId, usize>,
     /// None of the queues is empty.
-    waiting: HashMap<ClientId, BTreeMap<Ticket, Waiter>>,
+    waiting: BTreeMap<ClientId, BTreeMap<Ticket, Waiter>>,
     last_number: u64,
 }
 

@@ -7,9 +7,13 @@ use std::cell::{OnceCell, RefCell};
 use std::sync::Arc;
 use std::task::Waker;
 use std::thread::Thread;
+use std::time::{Duration, Instant};
 
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
+
+/// If the tasks that were ready took less, those that they have woken get a turn too.
+const SHORT_ROUND: Duration = Duration::from_micros(250);
 
 thread_local! {
     static HOME: OnceCell<Arc<Home>> = const { OnceCell::new() };
@@ -44,8 +48,11 @@ pub fn wake_soon(waker: &Waker) {
     }
     OWED_WAKES.with_borrow_mut(|owed| {
         if owed.is_empty() {
-            tokio::spawn(async {
-                tokio::task::yield_now().await;
+            let began = Instant::now();
+            tokio::spawn(async move {
+                if began.elapsed() < SHORT_ROUND {
+                    tokio::task::yield_now().await;
+                }
                 OWED_WAKES.take().into_iter().for_each(Waker::wake);
             });
         }

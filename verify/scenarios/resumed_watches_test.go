@@ -62,21 +62,24 @@ func TestManyWatchesThatAreResumedInTurnEachGetTheirOwnAnswer(t *testing.T) {
 	}
 }
 
-func TestJSONThatIsSentToWatchGetsAnHTTPError(t *testing.T) {
+func TestJSONThatIsSentToAStreamingMethodGetsAnHTTPError(t *testing.T) {
 	t.Parallel()
 	c := cluster.ForTest(t, cluster.Options{})
+	// A keeper is in service a moment before its port opens, and only gRPC waits for that.
+	_, err := connect(t, c, c.Keepers()[0]).Get(patiently(t), "k")
+	must(t, err)
 	identity, err := c.TLS("client")
 	must(t, err)
 	client := http.Client{Transport: &http.Transport{TLSClientConfig: identity, ForceAttemptHTTP2: true}}
 	defer client.CloseIdleConnections()
-	for _, kind := range []string{"application/json", "application/grpc"} {
+	for _, method := range []string{"Watch/Watch", "KV/RangeStream"} {
 		for _, body := range []string{`{"create_request": {"key": "aw=="}}`, "{}", ""} {
-			response, err := client.Post("https://"+c.Keepers()[0].Client+"/etcdserverpb.Watch/Watch", kind, strings.NewReader(body))
+			response, err := client.Post("https://"+c.Keepers()[0].Client+"/etcdserverpb."+method, "application/grpc", strings.NewReader(body))
 			must(t, err)
 			text, _ := io.ReadAll(response.Body)
 			response.Body.Close()
 			if response.StatusCode < 400 || !strings.Contains(string(text), "not gRPC") {
-				t.Errorf("%q as %s got %s: %s", body, kind, response.Status, text)
+				t.Errorf("%q to %s got %s: %s", body, method, response.Status, text)
 			}
 		}
 	}

@@ -12,13 +12,15 @@ use etcd_proto::{ResponseHeader, WatchResponse};
 use paxos::ShardId;
 use tokio::time::Instant;
 
-/// A call's first watches are always told the present revision.
-const CONFIRMED_WATCHES_MIN: usize = 8;
+/// A call is resuming once it has had so many watches, and none from now on. In any other call,
+/// `created` has the present revision.
+const CONFIRMED_WATCHES_MIN: usize = 20;
 const REVISION_AGE_MAX: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct Resumption {
     confirmed_watches: usize,
+    has_new_watch: bool,
     revisions: HashMap<ShardId, (i64, Instant)>,
 }
 
@@ -29,13 +31,15 @@ impl Resumption {
     }
 
     /// What to take for the shard's answer to a watch from `start_revision`, if it need not be asked first.
-    pub fn stand_in(&self, shard: ShardId, start_revision: i64) -> Option<WatchResponse> {
+    pub fn stand_in(&mut self, shard: ShardId, start_revision: i64) -> Option<WatchResponse> {
+        self.has_new_watch |= start_revision <= 0;
         let &(revision, confirmed_at) = self.revisions.get(&shard)?;
         let header = Some(ResponseHeader { revision, ..Default::default() });
         (self.confirmed_watches >= CONFIRMED_WATCHES_MIN
             && confirmed_at.elapsed() < REVISION_AGE_MAX
-            && (1..=revision + 1).contains(&start_revision))
-        .then(|| WatchResponse { header, ..Default::default() })
+            && !self.has_new_watch
+            && start_revision <= revision + 1)
+            .then(|| WatchResponse { header, ..Default::default() })
     }
 }
 
@@ -50,10 +54,11 @@ mod tests {
             assert!(resumption.stand_in(shard, 5).is_none());
             resumption.note_confirmed(shard, 9);
         }
-        let told = |start| resumption.stand_in(shard, start).map(|it| it.header.unwrap().revision);
-        assert_eq!([-1, 0, 1, 10, 11].map(told), [None, None, Some(9), Some(9), None]);
         assert!(resumption.stand_in(ShardId(1), 5).is_none());
         tokio::time::advance(REVISION_AGE_MAX).await;
-        assert_eq!(told(5), None);
+        assert!(resumption.stand_in(shard, 5).is_none());
+        resumption.note_confirmed(shard, 9);
+        let told = |start| resumption.stand_in(shard, start).map(|it| it.header.unwrap().revision);
+        assert_eq!([1, 11, 10, 0, 1].map(told), [Some(9), None, Some(9), None, None]);
     }
 }

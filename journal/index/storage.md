@@ -3,6 +3,7 @@
 - [segment-format](../segment-format.md): log files that a torn write cannot spoil.
 - [one-sync](../one-sync.md): a journal that commits headers and values together, and leaves no padding.
 - [encrypted-disks](../encrypted-disks.md): where the cipher goes, why the index writes its own tables, and how a wrong key is told from rot.
+- [file-systems](../file-systems.md): what a full disk refuses on ext4, XFS, btrfs and ZFS.
 - [seal-once](../seal-once.md): one sealed form for commands, disks and fragments, and where the copies really are.
 - [format-versions](../format-versions.md): telling a later format from damage.
 - [direct-io](../direct-io.md): direct against buffered writes, and preallocation.

@@ -5,7 +5,7 @@
 //! ```
 //!
 //! They are overwritten one after the other, so a crash tears at most one, and rot in one loses
-//! nothing. They are overwritten in place, so a full disk can still take a promise.
+//! nothing. A full disk can still take a promise: they are overwritten in place, or at the ballast's cost.
 
 use std::io::ErrorKind;
 use std::sync::Arc;

@@ -2,6 +2,7 @@
 //!
 //! No read is answered until a new leader has stored a slot, or a restarted acceptor has caught up.
 //! On a full disk the node gives up as much of the ballast as such a write needs, just before it.
+//! Some needs cannot be known beforehand: see [`Ballast::spend_on`].
 //!
 //! Its blocks lie beyond its end, so a copy of the folder does not carry them. It holds no data, and
 //! a failure here leaves the node as it would be without one.
@@ -13,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use rustix::fs::FallocateFlags;
+use rustix::fs::{FallocateFlags, StatVfs};
 
 use crate::inodes::Inodes;
 
@@ -23,6 +24,8 @@ pub const BALLAST_FILE: &str = "ballast";
 const BYTES_MAX: u64 = 4 << 20;
 /// It is taken out of the reserve, so it must be a small part of that.
 const RESERVE_DIVISOR: u64 = 16;
+
+const FIRST_STEP_BYTES: u64 = 4096;
 
 /// The default holds nothing, and has no file.
 #[derive(Debug, Default)]
@@ -64,6 +67,28 @@ impl Ballast {
         self.held_bytes.store(open(&path).and_then(shorten).map_or(0, |()| kept_bytes), Relaxed);
     }
 
+    /// Tries a small `change` again, with twice as much given up each time, while the disk is too full
+    /// for it. On btrfs, and on XFS beside a copy that shares its blocks, even overwriting takes space.
+    /// Both also refuse writes while they report some as free. See `journal/file-systems.md`.
+    pub(crate) fn spend_on<T>(&self, change: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        let mut step_bytes = FIRST_STEP_BYTES;
+        loop {
+            match change() {
+                Err(error) if error.kind() == ErrorKind::StorageFull && self.could_help() => {
+                    self.make_room(step_bytes, 0);
+                    step_bytes *= 2;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// A disk with more free bytes than any ballast lacks something else, such as inodes.
+    fn could_help(&self) -> bool {
+        let is_short = |it: StatVfs| it.f_bavail.saturating_mul(it.f_frsize) < BYTES_MAX;
+        self.bytes() > 0 && rustix::fs::statvfs(&*self.path.lock()).is_ok_and(is_short)
+    }
+
     /// Takes its room again, once half of the reserve is free.
     pub fn refill(&self, free_bytes: u64) {
         if free_bytes < self.reserve_bytes / 2 {
@@ -78,7 +103,10 @@ impl Ballast {
         let fill = |file: File| {
             file.set_len(0)?;
             self.held_bytes.store(0, Relaxed);
-            Ok(rustix::fs::fallocate(&file, FallocateFlags::KEEP_SIZE, 0, wanted_bytes)?)
+            rustix::fs::fallocate(&file, FallocateFlags::KEEP_SIZE, 0, wanted_bytes)?;
+            // ZFS only checks that there is room just now.
+            let is_held = file.metadata()?.blocks() * 512 >= wanted_bytes;
+            if is_held { Ok(()) } else { Err(ErrorKind::Unsupported.into()) }
         };
         match open(&path).and_then(fill) {
             Ok(()) => self.held_bytes.store(wanted_bytes, Relaxed),

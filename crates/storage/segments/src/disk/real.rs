@@ -24,6 +24,9 @@ use crate::{Account, without_salt};
 
 const BLOCK_BYTES: usize = 4096;
 
+/// A larger write is a compaction's, or has had room made for it.
+const BALLAST_WRITE_BYTES_MAX: usize = 128 << 10;
+
 pub struct RealDisk {
     path: PathBuf,
     /// Holds the lock.
@@ -38,6 +41,7 @@ pub struct RealDisk {
 struct RealFile {
     cached: fs::File,
     direct: Option<fs::File>,
+    account: Account,
 }
 
 impl RealDisk {
@@ -128,7 +132,7 @@ impl Disk for RealDisk {
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let path = self.path.join(name);
         let cached = open_shared(&path, fs::OpenOptions::new().read(true))?;
-        Ok(Arc::new(RealFile { cached, direct: None }))
+        Ok(Arc::new(RealFile { cached, direct: None, account: self.account.clone() }))
     }
 
     fn open_to_write(&self, name: &str) -> io::Result<Arc<dyn File>> {
@@ -136,11 +140,14 @@ impl Disk for RealDisk {
         let mut options = fs::OpenOptions::new();
         options.read(true).write(true).create(true).mode(0o600);
         let cached = open_shared(&path, &options).or_else(|error| {
-            let is_given =
-                error.kind() == ErrorKind::StorageFull && self.account.ballast().inodes.give(&path);
-            if is_given { open_shared(&path, &options) } else { Err(error) }
+            if error.kind() != ErrorKind::StorageFull {
+                return Err(error);
+            }
+            let (ballast, space) = (self.account.ballast(), rustix::fs::fstatvfs(&self.folder)?);
+            let has_inode = ballast.inodes.give(&path) || space.f_files == 0 || space.f_favail > 0;
+            if has_inode { ballast.spend_on(|| open_shared(&path, &options)) } else { Err(error) }
         })?;
-        let file = RealFile { cached, direct: open_direct(&path)? };
+        let file = RealFile { cached, direct: open_direct(&path)?, account: self.account.clone() };
         let length = file.length()?;
         if length > 0 {
             file.sync()?;
@@ -156,7 +163,9 @@ impl Disk for RealDisk {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.path_to_change(from)?, self.path.join(to))
+        self.account
+            .ballast()
+            .spend_on(|| fs::rename(self.path_to_change(from)?, self.path.join(to)))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
@@ -179,6 +188,13 @@ impl Disk for RealDisk {
     fn start(&self, job: Job) {
         let jobs = self.jobs.as_ref().expect("only a writer has jobs");
         jobs.send(job).expect("the thread lives as long as the disk");
+    }
+}
+
+impl RealFile {
+    fn write(&self, blocks: &[u8], write: impl Fn() -> io::Result<()>) -> io::Result<()> {
+        let is_small = blocks.len() <= BALLAST_WRITE_BYTES_MAX;
+        if is_small { self.account.ballast().spend_on(write) } else { write() }
     }
 }
 
@@ -225,18 +241,18 @@ impl File for RealFile {
 
     fn write_at(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
         let _timer = meters::WRITE_SECONDS.start_timer();
-        match &self.direct {
+        self.write(blocks, || match &self.direct {
             None => self.cached.write_all_at(blocks, offset),
             Some(direct) if blocks.as_ptr().addr().is_multiple_of(BLOCK_BYTES) => {
                 direct.write_all_at(blocks, offset)
             }
             Some(direct) => direct.write_all_at(&Blocks::from_slice(BLOCK_BYTES, blocks), offset),
-        }
+        })
     }
 
     fn write_cached(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
         let _timer = meters::WRITE_SECONDS.start_timer();
-        self.cached.write_all_at(blocks, offset)
+        self.write(blocks, || self.cached.write_all_at(blocks, offset))
     }
 
     fn extend(&self, place: Range<u64>) -> io::Result<()> {

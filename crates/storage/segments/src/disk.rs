@@ -4,6 +4,7 @@ mod huge_page;
 #[cfg(feature = "sim")]
 mod memory;
 mod real;
+mod side_thread;
 mod spares;
 
 use std::io;

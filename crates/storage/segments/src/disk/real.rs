@@ -10,13 +10,14 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::time::Instant;
 
 use descriptors::{Use, wait_for};
 use rustix::fs::{Advice, FallocateFlags, Mode, OFlags};
 
 use super::huge_page::HugePage;
+use super::side_thread::SideThread;
 use super::spares::{Spares, is_spare};
 use super::{Disk, File, Job, WriteBuffer};
 use crate::frame::Blocks;
@@ -34,8 +35,8 @@ pub struct RealDisk {
     /// `None` if the disk is read-only.
     spares: Option<Spares>,
     account: Account,
-    /// To the thread that syncs beside a writer. `None` if the disk is read-only.
-    jobs: Option<mpsc::Sender<Job>>,
+    /// `None` if the disk is read-only.
+    jobs: Option<SideThread>,
 }
 
 struct RealFile {
@@ -58,10 +59,7 @@ impl RealDisk {
             TryLockError::Error(error) => naming(path, error),
         })?;
         disk.spares = Some(Spares::new(path)?);
-        let (jobs, queue) = mpsc::channel::<Job>();
-        let work = move || queue.into_iter().for_each(|job| job());
-        std::thread::Builder::new().name("journal".into()).spawn(work)?;
-        disk.jobs = Some(jobs);
+        disk.jobs = Some(SideThread::spawn()?);
         Ok(disk)
     }
 
@@ -186,8 +184,7 @@ impl Disk for RealDisk {
     }
 
     fn start(&self, job: Job) {
-        let jobs = self.jobs.as_ref().expect("only a writer has jobs");
-        jobs.send(job).expect("the thread lives as long as the disk");
+        self.jobs.as_ref().expect("only a writer has jobs").start(job);
     }
 }
 

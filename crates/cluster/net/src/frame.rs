@@ -34,6 +34,10 @@ impl Frame {
         size_of::<Self>() + self.0.iter().map(|it| size_of::<Bytes>() + it.len()).sum::<usize>()
     }
 
+    pub fn pieces(&self) -> &[Bytes] {
+        &self.0
+    }
+
     pub fn into_pieces(self) -> Vec<Bytes> {
         self.0
     }

@@ -18,7 +18,6 @@ use tokio::io::AsyncRead;
 use tokio::net::TcpStream;
 
 use crate::allowance::{self, Allowance, DELIVERY_TIME, TakingTurns};
-use crate::delay::FineTimer;
 use crate::frame::{self, Frame};
 use crate::keyring::Proof;
 use crate::loss::LossMonitor;
@@ -173,11 +172,12 @@ impl<'a> Link<'a> {
     }
 
     async fn write(&self, mut writer: stripes::Writer) -> Result<Infallible> {
-        let mut timer = FineTimer::new()?;
         let mut owes_life = self.end == End::Caller;
         loop {
-            timer.sleep_until(self.outbox.next_due().await).await?;
-            let due = self.outbox.take_due();
+            if !owes_life {
+                writer = self.outbox.lend(writer).await;
+            }
+            let due = self.outbox.next_burst().await?;
             // Looked up after the frames are taken, so that none that was sent in a life precedes it.
             let life = owes_life.then(|| self.identity.view().life()).flatten();
             owes_life &= life.is_none();

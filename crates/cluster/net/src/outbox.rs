@@ -11,7 +11,9 @@ use tokio::task::JoinSet;
 use wire::Message;
 
 use crate::allowance::{Allowance, PAGE_TIME, REPLY_TIME};
+use crate::delay::FineTimer;
 use crate::frame::Frame;
+use crate::stripes::Writer;
 use crate::{Error, Result, Segments};
 
 /// Four times a leader's default window, so only a peer that has stopped reading gets here.
@@ -32,6 +34,15 @@ impl<M: Message> Sender<M> {
     /// broken if the peer has fallen too far behind.
     pub fn send(&self, message: M) {
         self.outbox.push(Frame::new(wire::encode(message)));
+    }
+
+    /// Like [`Self::send`], but a small message for an idle link is encrypted and sent by the calling
+    /// thread. That saves a wake-up if it has only this one to send.
+    pub fn send_directly(&self, message: M) {
+        let frame = Frame::new(wire::encode(message));
+        if !frame.as_ref().is_ok_and(|frame| self.outbox.try_write(frame)) {
+            self.outbox.push(frame);
+        }
     }
 
     pub fn is_connected(&self) -> bool {
@@ -88,7 +99,10 @@ enum State {
 struct Queue {
     frames: VecDeque<(Instant, Frame)>,
     bytes: usize,
-    delay: Duration,
+    /// An injected delay, and the timer that is set for the first frame.
+    delay: Option<(Duration, FineTimer)>,
+    /// Here while the link's task has nothing to write.
+    writer: Option<Writer>,
 }
 
 /// Keeps an outbox open for the life of one connection.
@@ -105,8 +119,25 @@ impl Outbox {
 
     /// From now on frames are kept, and each falls due `delay` after it was sent.
     pub fn open(&self, delay: Duration) -> Opened<'_> {
-        *self.state.lock() = State::Open(Queue { delay, ..Queue::default() });
+        let timer = (!delay.is_zero()).then(FineTimer::new).transpose();
+        *self.state.lock() = match timer {
+            Ok(timer) => State::Open(Queue { delay: Some(delay).zip(timer), ..Queue::default() }),
+            Err(error) => {
+                self.failed.notify_one();
+                State::Failed(error.into())
+            }
+        };
         Opened(self)
+    }
+
+    fn try_write(&self, frame: &Frame) -> bool {
+        let mut state = self.state.lock();
+        let State::Open(Queue { frames, writer: Some(writer), .. }) = &mut *state else {
+            return false;
+        };
+        let is_taken = frames.is_empty() && writer.try_write(frame.pieces());
+        self.allowance().filter(|_| is_taken).inspect(|it| it.credit(REPLY_TIME));
+        is_taken
     }
 
     fn push(&self, frame: Result<Frame>) {
@@ -114,7 +145,10 @@ impl Outbox {
         let State::Open(queue) = &mut *state else { return };
         self.allowance().inspect(|it| it.credit(REPLY_TIME));
         match frame.and_then(|frame| queue.push(frame)) {
-            Ok(()) if queue.frames.len() == 1 => self.news.notify_one(),
+            Ok(()) if queue.frames.len() == 1 => match &queue.delay {
+                Some((delay, timer)) => timer.set(*delay),
+                None => self.news.notify_one(),
+            },
             Ok(()) => {}
             Err(error) => {
                 *state = State::Failed(error);
@@ -127,8 +161,26 @@ impl Outbox {
 impl Queue {
     fn push(&mut self, frame: Frame) -> Result<()> {
         self.bytes += frame.weight();
-        self.frames.push_back((Instant::now() + self.delay, frame));
+        let delay = self.delay.as_ref().map_or(Duration::ZERO, |(delay, _)| *delay);
+        self.frames.push_back((Instant::now() + delay, frame));
         if self.bytes > QUEUE_BYTES_MAX { Err(Error::Overflow) } else { Ok(()) }
+    }
+
+    fn take_due(&mut self) -> Vec<Frame> {
+        let (mut burst, now) = (Vec::new(), Instant::now());
+        let enough = self.bytes.saturating_sub(BURST_BYTES);
+        while self.bytes > enough
+            && let Some((_, frame)) = self.frames.pop_front_if(|(due, _)| *due <= now)
+        {
+            self.bytes -= frame.weight();
+            burst.push(frame);
+        }
+        if burst.is_empty()
+            && let Some(((_, timer), (due, _))) = self.delay.as_ref().zip(self.frames.front())
+        {
+            timer.set(*due - now);
+        }
+        burst
     }
 }
 
@@ -144,31 +196,40 @@ impl Opened<'_> {
         total.resent = total.resent.saturating_add(new.resent);
     }
 
-    /// Waits for a frame, and returns when it falls due.
-    pub async fn next_due(&self) -> Instant {
+    /// Waits until some frames are due.
+    pub async fn next_burst(&self) -> Result<Vec<Frame>> {
         loop {
-            if let State::Open(queue) = &*self.0.state.lock()
-                && let Some((due, _)) = queue.frames.front()
-            {
-                return *due;
+            let (burst, delay) = match &mut *self.0.state.lock() {
+                State::Open(queue) => {
+                    queue.delay.iter_mut().for_each(|(_, timer)| timer.follow_task());
+                    (queue.take_due(), queue.delay.clone())
+                }
+                _ => (Vec::new(), None),
+            };
+            match delay {
+                _ if !burst.is_empty() => return Ok(burst),
+                Some((_, timer)) => timer.fired().await?,
+                None => self.0.news.notified().await,
             }
-            self.0.news.notified().await;
         }
     }
 
-    pub fn take_due(&self) -> Vec<Frame> {
-        let mut burst = Vec::new();
-        if let State::Open(queue) = &mut *self.0.state.lock() {
-            let now = Instant::now();
-            let enough = queue.bytes.saturating_sub(BURST_BYTES);
-            while queue.bytes > enough
-                && let Some((_, frame)) = queue.frames.pop_front_if(|(due, _)| *due <= now)
+    /// Leaves `writer` to [`Sender::send_directly`] until a frame has been queued.
+    pub async fn lend(&self, writer: Writer) -> Writer {
+        match &mut *self.0.state.lock() {
+            State::Open(queue) if queue.delay.is_none() && queue.frames.is_empty() => {
+                queue.writer = Some(writer);
+            }
+            _ => return writer,
+        }
+        loop {
+            self.0.news.notified().await;
+            if let State::Open(queue) = &mut *self.0.state.lock()
+                && let Some(writer) = queue.writer.take_if(|_| !queue.frames.is_empty())
             {
-                queue.bytes -= frame.weight();
-                burst.push(frame);
+                return writer;
             }
         }
-        burst
     }
 
     /// Returns once a frame could not be queued.

@@ -2,15 +2,20 @@
 //!
 //! A WAN often caps each TCP connection far below the link, and one core encrypts and sends little
 //! more than a standby's feed. Both ends move to the next connection after the same number of
-//! bytes, so order needs no sequence numbers. Each connection is written by a task of its own.
-//! Reading costs less, and one task serves them in turn.
+//! bytes, so order needs no sequence numbers. Each connection has a task of its own to write it,
+//! but a few bytes for an idle one are written on the spot. Reading costs less, and one task serves
+//! them in turn.
 
 use std::convert::Infallible;
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
 use reactors::Place;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::sync::mpsc;
@@ -24,15 +29,28 @@ const STRIPE_BYTES: usize = 256 << 10;
 /// How many stripes may wait for one connection: enough to keep its task busy.
 const QUEUED_STRIPES_MAX: usize = 4;
 
+/// Encrypting and sending this much takes about as long as waking another thread to do it.
+const DIRECT_BYTES_MAX: usize = 64 << 10;
+
 pub struct Reader<S> {
     streams: Vec<S>,
     cursor: Cursor,
 }
 
 pub struct Writer {
-    queues: Vec<mpsc::Sender<Vec<Bytes>>>,
+    connections: Vec<Connection>,
     cursor: Cursor,
 }
+
+struct Connection {
+    /// Each unfinished write holds a clone. It takes the stream out, and returns it only on success.
+    stream: Arc<Mutex<Option<WriteHalf>>>,
+    /// To the task that finishes writes, in order.
+    queue: mpsc::Sender<Write>,
+}
+
+type WriteHalf = Box<dyn AsyncWrite + Send + Unpin>;
+type Write = BoxFuture<'static, Result<()>>;
 
 /// The tasks that write. Dropping it ends them.
 pub struct Tasks(JoinSet<Result<Infallible>>);
@@ -50,18 +68,18 @@ pub fn split(
 ) -> (Reader<impl AsyncRead + Unpin>, Writer, Tasks) {
     let mut tasks = JoinSet::new();
     let start = |(index, stream)| {
-        let (reading, mut writing) = tokio::io::split(stream);
-        let (queue, mut stripes) = mpsc::channel::<Vec<Bytes>>(QUEUED_STRIPES_MAX);
+        let (reading, writing) = tokio::io::split(stream);
+        let (queue, mut writes) = mpsc::channel::<Write>(QUEUED_STRIPES_MAX);
         tasks.spawn(place.neighbour(index).run(async move {
             loop {
-                frame::write(&mut writing, &stripes.recv().await.ok_or(Error::Closed)?).await?;
+                writes.recv().await.ok_or(Error::Closed)?.await?;
             }
         }));
-        (reading, queue)
+        (reading, Connection { stream: Arc::new(Mutex::new(Some(Box::new(writing)))), queue })
     };
-    let (streams, queues) = streams.into_iter().enumerate().map(start).unzip();
+    let (streams, connections) = streams.into_iter().enumerate().map(start).unzip();
     let cursor = || Cursor { stream: 0, bytes_left: STRIPE_BYTES };
-    (Reader { streams, cursor: cursor() }, Writer { queues, cursor: cursor() }, Tasks(tasks))
+    (Reader { streams, cursor: cursor() }, Writer { connections, cursor: cursor() }, Tasks(tasks))
 }
 
 impl Cursor {
@@ -93,23 +111,64 @@ impl Writer {
         for mut piece in pieces {
             while piece.len() >= self.cursor.bytes_left {
                 stripe.push(piece.split_to(self.cursor.bytes_left));
-                self.queue(std::mem::take(&mut stripe)).await;
-                self.cursor.turn(self.queues.len());
+                self.connections[self.cursor.stream].write(std::mem::take(&mut stripe)).await;
+                self.cursor.turn(self.connections.len());
             }
             self.cursor.bytes_left -= piece.len();
             stripe.extend((!piece.is_empty()).then_some(piece));
         }
         if !stripe.is_empty() {
-            self.queue(stripe).await;
+            self.connections[self.cursor.stream].write(stripe).await;
         }
     }
 
-    /// Never returns if that connection has failed, which [`Tasks::failure`] tells.
-    async fn queue(&self, stripe: Vec<Bytes>) {
-        if self.queues[self.cursor.stream].send(stripe).await.is_err() {
+    /// Takes all of `pieces` or none, and returns which. It needs no runtime, and never waits.
+    pub fn try_write(&mut self, pieces: &[Bytes]) -> bool {
+        let (Cursor { stream, bytes_left }, bytes) = (&mut self.cursor, length(pieces));
+        let is_taken = bytes < *bytes_left && self.connections[*stream].try_write(pieces);
+        if is_taken {
+            *bytes_left -= bytes;
+        }
+        is_taken
+    }
+}
+
+impl Connection {
+    /// May never return if the connection has failed, which [`Tasks::failure`] tells.
+    async fn write(&mut self, stripe: Vec<Bytes>) {
+        if !self.try_write(&stripe) && self.queue.send(self.prepare(stripe)).await.is_err() {
             std::future::pending().await
         }
     }
+
+    fn try_write(&mut self, stripe: &[Bytes]) -> bool {
+        let is_idle = Arc::get_mut(&mut self.stream).is_some();
+        if !is_idle || length(stripe) > DIRECT_BYTES_MAX {
+            return false;
+        }
+        let mut write = self.prepare(stripe.to_vec());
+        // An idle connection's queue has room, unless it has failed already.
+        match (&mut write).now_or_never() {
+            Some(Ok(())) => {}
+            Some(failure) => _ = self.queue.try_send(std::future::ready(failure).boxed()),
+            None => _ = self.queue.try_send(write),
+        }
+        true
+    }
+
+    fn prepare(&self, stripe: Vec<Bytes>) -> Write {
+        let home = self.stream.clone();
+        Box::pin(async move {
+            let mut stream = home.lock().take().ok_or(Error::Closed)?;
+            frame::write(&mut stream, &stripe).await?;
+            *home.lock() = Some(stream);
+            Ok(())
+        })
+    }
+}
+
+fn length(pieces: &[Bytes]) -> usize {
+    pieces.iter().map(Bytes::len).sum()
 }
 
 impl Tasks {
@@ -118,5 +177,27 @@ impl Tasks {
             Some(Ok(Err(error))) => error,
             _ => Error::Closed,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reactors::Reactors;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_direct_write_that_does_not_fit_is_finished_by_the_task_and_none_overtakes_it() {
+        let (near, mut far) = tokio::io::duplex(4);
+        let place = Reactors::none().next_place();
+        let (_reader, mut writer, tasks) = split(vec![near], &place);
+        let taken = ["ab", "cdef", "!"].map(|piece| writer.try_write(&[piece.into()]));
+        assert_eq!(taken, [true, true, false]);
+        writer.write(["gh".into()].into_iter()).await;
+        assert_eq!(&far.read_u64().await.unwrap().to_be_bytes(), b"abcdefgh");
+
+        drop(far);
+        assert!(writer.try_write(&["lost".into()]));
+        assert!(matches!(tasks.failure().await, Error::Io(_)));
     }
 }

@@ -98,7 +98,7 @@ pub fn write(mut storage: Storage, jobs: Receiver<Job>, fetcher: SyncSender<Fetc
         }
         let answers = storage.carry_out(effects)?;
         drop(weights);
-        answers.into_iter().for_each(|(replies, reply)| replies.send(reply));
+        answers.into_iter().for_each(|(replies, reply)| replies.send_directly(reply));
         // One too many is lost, like any message.
         fetches.into_iter().for_each(|fetch| drop(fetcher.try_send(fetch)));
 

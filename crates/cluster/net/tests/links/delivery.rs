@@ -3,6 +3,8 @@
 use std::time::{Duration, Instant};
 
 use net::Event;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use tokio::net::TcpStream;
 
 use crate::fixture::{Fixture, parcel};
@@ -27,6 +29,34 @@ async fn exchange_many(fixture: Fixture) {
     for parcel in parcels {
         assert_eq!(heard.recv().await, Some(("keeper-b1".to_owned(), parcel.number)));
         assert!(events.recv().await == Some(Event::Message(parcel)));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn direct_and_queued_messages_keep_their_order_with_and_without_a_delay() {
+    let wan = r#"streams_per_link = 3
+        [wan]
+        inject = true
+        links = [{ between = ["site-a", "provider-c"], round_trip = "2ms" }]"#;
+    let fixture = Fixture::with(|text| text + wan);
+    for acceptor in ["acceptor-1", "acceptor-7"] {
+        let _echo = fixture.echo(acceptor).await;
+        let (sender, mut events) = fixture.connect("keeper-a1", acceptor).await;
+        let mut rng = StdRng::seed_from_u64(7);
+        for _ in 0..100 {
+            let draw = |number| (parcel(number, 1 << rng.random_range(0..20)), rng.random());
+            let burst: Vec<(_, bool)> = (0..6).map(draw).collect();
+            let (sender, sent) = (sender.clone(), burst.clone());
+            // A thread with no runtime, like an acceptor's writer.
+            std::thread::spawn(move || {
+                for (parcel, is_direct) in sent {
+                    if is_direct { sender.send_directly(parcel) } else { sender.send(parcel) }
+                }
+            });
+            for (parcel, _) in burst {
+                assert!(events.recv().await == Some(Event::Message(parcel)));
+            }
+        }
     }
 }
 

@@ -93,7 +93,7 @@ impl Fixture {
         let (report, heard) = unbounded_channel();
         let on_message = move |from: &Arc<str>, parcel: Parcel, replies: &Sender<Parcel>| {
             let _ = report.send((from.to_string(), parcel.number));
-            replies.send(parcel);
+            replies.send_directly(parcel);
         };
         let status = || serde_json::json!({ "state": "echoing" });
         let listener = net::listen(identity, status).await.unwrap();

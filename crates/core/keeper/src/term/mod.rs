@@ -8,6 +8,7 @@ mod context;
 mod copy_fetcher;
 mod delivery;
 mod fair_queue;
+mod gathering;
 mod leader_transfer;
 mod pass_limit;
 mod proposer;

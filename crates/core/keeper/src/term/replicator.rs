@@ -17,6 +17,7 @@ use paxos::{AcceptorId, Ballot, Fragment, Inflights, Leader, Quorums, Session, S
 
 use super::context::Context;
 use super::delivery::Delivery;
+use super::gathering::Gathering;
 use super::throttle::Node;
 use crate::job::{Lane, Purpose, Redealt, ReplicatorResult, TermResult};
 use crate::log::weight;
@@ -40,6 +41,7 @@ pub(super) struct Replicator {
     dealt: BTreeMap<Slot, Vec<Share>>,
     dealt_bytes: usize,
     routes: Vec<Route>,
+    gathering: Gathering,
 }
 
 /// Whether acceptors are being sent something that another message could travel with.
@@ -77,7 +79,7 @@ struct Route {
 impl Replicator {
     pub fn new(quorums: Quorums) -> Self {
         let routes = quorums.positions().map(|_| Route::default()).collect();
-        Self { dealt: BTreeMap::new(), dealt_bytes: 0, routes }
+        Self { dealt: BTreeMap::new(), dealt_bytes: 0, routes, gathering: Gathering::new(quorums) }
     }
 
     /// Another acceptor has this position now.
@@ -103,8 +105,11 @@ impl Replicator {
     pub fn poll(&mut self, leader: &mut Leader, released: Slot, cx: &mut Context) -> NewShares {
         let mut needed_from = leader.chain().end();
         let mut new_shares = if released < needed_from { NewShares::Due } else { NewShares::None };
+        self.gathering.observe(leader, cx.now);
         for id in cx.settings.quorums.positions() {
-            if self.send_dealt(id, leader, released, cx.now) {
+            if !self.is_gathering(id, leader, released, cx)
+                && self.send_dealt(id, leader, released, cx.now)
+            {
                 new_shares = NewShares::Leaving;
             }
             leader.announce_secured(id, cx.now);
@@ -193,6 +198,24 @@ impl Replicator {
         let damaged_slots =
             damage.map(|slots| slots.end - slots.start).fold(0, u64::saturating_add);
         AcceptorStatus { id, state, lag: backlog.add_to(progress.lag()), damaged_slots }
+    }
+
+    /// Whether the shares that are ready for `id` should wait for more.
+    fn is_gathering(
+        &mut self,
+        id: AcceptorId,
+        leader: &Leader,
+        released: Slot,
+        cx: &mut Context,
+    ) -> bool {
+        let is_dealt = |first: &Slot| *first < released && self.dealt.contains_key(first);
+        let Some(first) = leader.wanted_by(id).filter(is_dealt) else { return false };
+        // The shares of one slot all have the same size.
+        let ready = self.dealt.range(first..released).map_while(|(_, shares)| shares.first());
+        let Some(last) = ready.clone().last() else { return false };
+        let bytes = || ready.map(Share::weight).sum();
+        let due_at = self.gathering.wait_until(id, last.tag.slot + 1, bytes, cx.now);
+        due_at.is_some_and(|at| !cx.out.is_due(at, cx.now))
     }
 
     /// Returns whether it sent any.

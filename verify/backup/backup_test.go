@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -93,6 +94,42 @@ func TestABackupBehindTheHistoryTakesADifferenceAndIsPruned(t *testing.T) {
 	v.verify().succeeds("620 records")
 }
 
+// They span more watches than a backup has open at once.
+func TestThousandsOfRevisionsAreFollowedUpToASignal(t *testing.T) {
+	t.Parallel()
+	s, v := startSite(t, cluster.Options{}), newVault(t)
+	write := func(round int) {
+		var writers sync.WaitGroup
+		for writer := range 100 {
+			writers.Add(1)
+			go func() {
+				defer writers.Done()
+				for i := range 70 {
+					s.do(put(fmt.Sprint(round, "/", writer, "/", i%50), 100))
+				}
+			}()
+		}
+		writers.Wait()
+	}
+	v.backUp(s).succeeds(upToDate)
+	write(0)
+	following := v.backUp(s, "--follow")
+	following.says("Following")
+	write(1)
+	// It has five seconds to catch up, and says so if a crowded machine took them.
+	must(t, following.Process.Signal(syscall.SIGTERM))
+	if following.says("up to date"); strings.Contains(following.says(""), "interrupted") {
+		following = v.backUp(s)
+	}
+	if output := following.succeeds(upToDate); strings.Contains(output, "cannot restore") {
+		t.Fatal(output)
+	}
+	right := s.records("")
+	s.loseAllData()
+	v.restore(s).succeeds("at revision 14001.")
+	requireSame(t, s.records(""), right, true)
+}
+
 func TestDamageIsNamedAndNoClientSeesAPartialRestore(t *testing.T) {
 	t.Parallel()
 	s, v := startSite(t, cluster.Options{}), newVault(t)
@@ -171,5 +208,10 @@ func TestASecondWriterIsRefusedAndAStalledOneShowsAsStale(t *testing.T) {
 	awaitStatus("The backup is stale", 1)
 	must(t, survivor.Process.Signal(syscall.SIGCONT))
 	survivor.fails("another `blindlog backup` is writing")
+
+	last := v.backUp(s, "--follow")
+	last.says("Following")
+	s.loseAllData()
+	last.fails("another cluster")
 	v.verify().succeeds("40 records")
 }

@@ -60,7 +60,7 @@ impl Follower {
 
     /// A change was written before it arrived here, and before the second that the keeper names.
     async fn follow(self, revision: i64, mut dated: Time) -> Result<()> {
-        let changes = self.source.changes_in_one_watch(revision).map_ok(move |changes| {
+        let changes = self.source.changes_in_stretches(revision).map_ok(move |changes| {
             let arrived = Time::now().next();
             Vec::from_iter(changes.into_iter().map(|change| {
                 let written = Time::default() + Duration::from_secs(change.written_before);

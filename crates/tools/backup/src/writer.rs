@@ -10,8 +10,8 @@ use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
 use config::Cluster;
 use etcd_proto::BackupNote;
+use futures_util::FutureExt;
 use futures_util::future::{join_all, select_all, try_join_all};
-use futures_util::{FutureExt, future};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -141,9 +141,12 @@ impl Writer {
         let sources = cluster.shards().iter().map(|shard| Source::of_shard(&cluster, shard));
         self.sources = sources.collect::<Result<_>>()?;
         self.begin().await?;
-        let chores = (spawn(self.keep_noting()), spawn(self.keep_pruning()));
+        let mut chores = (spawn(self.keep_noting()).boxed(), spawn(self.keep_pruning()));
         let is_done = loop {
-            let turn = self.follow().await?;
+            let turn = tokio::select! {
+                turn = self.follow() => turn?,
+                failure = &mut chores.0 => return failure,
+            };
             let has_ended = matches!(turn, Turn::Done | Turn::Interrupted);
             self.draft.writer = (!has_ended).then_some(self.id);
             self.commit().await?;
@@ -169,15 +172,7 @@ impl Writer {
             true => Entry::first(self.cluster, self.revisions().await?),
             false => self.take_over().await?,
         };
-        let note = self.note(None);
-        let notes = try_join_all(self.sources.iter().map(|it| it.note_backup(note))).await?;
-        let revisions = self.revisions().await?;
-        for ((shard, note), revision) in self.draft.shards.iter_mut().zip(notes).zip(revisions) {
-            if ![0, note.log_id].contains(&shard.log_id) || revision < shard.revision {
-                bail!(Refusal::OtherCluster(self.archive.place.to_string()));
-            }
-            shard.log_id = note.log_id;
-        }
+        self.check_logs().await?;
         if std::mem::take(&mut self.options.is_full) && self.draft.is_generation_whole() {
             self.draft.begin_generation();
         }
@@ -189,6 +184,20 @@ impl Writer {
             self.archive.place
         );
         self.move_on();
+        Ok(())
+    }
+
+    /// Refuses a cluster that has begun again under the same configuration.
+    async fn check_logs(&mut self) -> Result<()> {
+        let note = self.note(None);
+        let notes = try_join_all(self.sources.iter().map(|it| it.note_backup(note))).await?;
+        let revisions = self.revisions().await?;
+        for ((shard, note), revision) in self.draft.shards.iter_mut().zip(notes).zip(revisions) {
+            if is_of_another_log(note, shard.log_id) || revision < shard.revision {
+                bail!(Refusal::OtherCluster(self.archive.place.to_string()));
+            }
+            shard.log_id = note.log_id;
+        }
         Ok(())
     }
 
@@ -267,6 +276,7 @@ impl Writer {
     }
 
     async fn skip(&mut self, shard: usize) -> Result<()> {
+        self.check_logs().await?;
         self.gaps += 1;
         ensure!(
             self.options.follows || self.gaps <= GAPS_MAX * self.sources.len(),
@@ -319,13 +329,20 @@ impl Writer {
     /// Tells the shards how far the backup reaches. One that does not hear shows it as stale.
     fn keep_noting(&self) -> impl Future<Output = Result<()>> + use<> {
         let (mut stored, sources) = (self.stored.subscribe(), self.sources.clone());
-        let stale_after = self.options.stale_after;
+        let (stale_after, place) = (self.options.stale_after, self.archive.place.to_string());
+        let log_ids = Vec::from_iter(self.draft.shards.iter().map(|it| it.log_id));
         async move {
             loop {
                 stored.changed().await?;
                 let note = note(stored.borrow().and_then(|it| it.through), stale_after);
                 let told = join_all(sources.iter().map(|it| it.note_backup(note)));
-                _ = future::join(timeout(WRITER_SILENCE, told), sleep(NOTE_INTERVAL)).await;
+                let notes = timeout(WRITER_SILENCE, told).await.unwrap_or_default();
+                for (note, &log_id) in notes.into_iter().zip(&log_ids) {
+                    if note.is_ok_and(|it| is_of_another_log(it, log_id)) {
+                        bail!(Refusal::OtherCluster(place));
+                    }
+                }
+                sleep(NOTE_INTERVAL).await;
             }
         }
     }
@@ -347,6 +364,10 @@ impl Writer {
             }
         }
     }
+}
+
+fn is_of_another_log(note: BackupNote, log_id: u64) -> bool {
+    log_id != 0 && note.log_id != log_id
 }
 
 /// Without `through`, it only asks for the log's id. The random one counts if the log has none.

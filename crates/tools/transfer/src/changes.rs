@@ -4,6 +4,7 @@
 //! revisions. But one such pass serves all the watches that are behind. So history is read in waves
 //! of watches that start 1,000 revisions apart.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -25,6 +26,9 @@ const SPAN_BYTES_MAX: usize = 128 << 20;
 const WAVE_SPANS_MAX: usize = 64;
 const WAVE_BYTES: usize = 512 << 20;
 const READ_AHEAD_BYTES: usize = 256 << 20;
+const STRETCH_REVISIONS: i64 = 2000;
+const STRETCH_BYTES: usize = 20 << 20;
+const STRETCHES_AT_ONCE: usize = 6;
 /// A watch that has been silent for so long is made again, in case its member has stalled.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
 
@@ -32,6 +36,8 @@ struct Watch<'a> {
     source: &'a Source,
     /// All changes up to this revision have been returned.
     reached: i64,
+    /// Where a blindlog is to end it. Such a watch may begin in the future, and needs no checks for etcd.
+    last: Option<i64>,
     responses: Option<Streaming<WatchResponse>>,
     /// Whether its first events come from the source's history.
     began_behind: bool,
@@ -70,15 +76,26 @@ impl Source {
         read_ahead(Box::pin(batches), READ_AHEAD_BYTES)
     }
 
-    /// Like [`Self::changes`], for a blindlog, where one watch reads history as fast as several.
-    pub fn changes_in_one_watch(&self, revision: i64) -> Rows {
+    /// Like [`Self::changes`], for [one shard](Self::of_shard). One watch gets 12 MiB for each round
+    /// trip to the acceptors, so the next stretches of revisions have their own, even before they exist.
+    pub fn changes_in_stretches(&self, revision: i64) -> Rows {
         let source = self.clone();
-        Box::pin(async_stream::try_stream! {
-            let mut watch = Watch::after(&source, revision);
-            loop {
-                yield watch.next().await?;
-            }
-        })
+        let mut stretches = (revision..).step_by(STRETCH_REVISIONS as usize).map(move |after| {
+            let (source, last) = (source.clone(), after + STRETCH_REVISIONS);
+            let changes = async_stream::try_stream! {
+                let mut watch = Watch { last: Some(last), ..Watch::after(&source, after) };
+                while watch.reached < last {
+                    yield watch.next().await?;
+                }
+            };
+            read_ahead(Box::pin(changes), STRETCH_BYTES)
+        });
+        let mut begun = VecDeque::from_iter(stretches.by_ref().take(STRETCHES_AT_ONCE - 1));
+        let in_turn = stretches.flat_map(move |next| {
+            begun.push_back(next);
+            begun.pop_front()
+        });
+        stream::iter(in_turn).flatten().boxed()
     }
 
     /// At least one revision, and no more than [`SPAN_REVISIONS`].
@@ -96,7 +113,7 @@ impl Source {
 
 impl<'a> Watch<'a> {
     fn after(source: &'a Source, reached: i64) -> Self {
-        Self { source, reached, responses: None, began_behind: false }
+        Self { source, reached, last: None, responses: None, began_behind: false }
     }
 
     async fn next(&mut self) -> Result<Vec<KeyValue>> {
@@ -111,12 +128,16 @@ impl<'a> Watch<'a> {
                 Ok(Err(status)) if status.code() == tonic::Code::FailedPrecondition => {
                     anyhow::bail!("{}", status.message())
                 }
+                Ok(Err(status)) if status.code() == tonic::Code::OutOfRange => {
+                    self.source.header(ZERO, self.reached).await?;
+                    self.responses = None;
+                }
                 // If that was for good, opening it again says so.
                 Ok(Err(_)) | Err(_) => self.responses = None,
             }
         };
         // etcd lets a watch start at the compacted revision, and leaves out its deletes.
-        if std::mem::take(&mut self.began_behind) {
+        if std::mem::take(&mut self.began_behind) && self.last.is_none() {
             self.source.header(ZERO, self.reached).await?;
         }
         let changes = Vec::from_iter(events.into_iter().map(|event| event.kv.unwrap_or_default()));
@@ -129,10 +150,17 @@ impl<'a> Watch<'a> {
     }
 
     async fn open(&mut self) -> Result<()> {
-        self.source.header(ZERO, self.reached).await?;
+        if self.last.is_none() {
+            self.source.header(ZERO, self.reached).await?;
+        }
         let start_revision = self.reached + 1;
-        let create =
-            WatchCreateRequest { key: ZERO, range_end: ZERO, start_revision, ..Default::default() };
+        let create = WatchCreateRequest {
+            key: ZERO,
+            range_end: ZERO,
+            start_revision,
+            last_revision: self.last.unwrap_or(0),
+            ..Default::default()
+        };
         let create = WatchRequest { request_union: Some(RequestUnion::CreateRequest(create)) };
         let source = self.source;
         let open = |channel| {

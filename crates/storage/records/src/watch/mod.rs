@@ -137,6 +137,10 @@ pub fn revision(view: &impl View) -> Result<i64, Failure> {
     Ok(Counters::for_client(view)?.revision)
 }
 
+fn last_revision(watch: &WatchCreateRequest) -> i64 {
+    if watch.last_revision > 0 { watch.last_revision } else { i64::MAX }
+}
+
 fn check_branches(view: &impl View, watch: &WatchCreateRequest) -> Result<(), Failure> {
     if watch.names_shard { Ok(()) } else { check_range(view, &watch.key, &watch.range_end) }
 }
@@ -188,6 +192,10 @@ fn visit_page(
 ) -> Result<WatchResponse, Failure> {
     check_branches(view, watch)?;
     let counters = Counters::for_client(view)?;
+    if watch.start_revision > last_revision(watch) {
+        let header = header(last_revision(watch));
+        return Ok(WatchResponse { header, canceled: true, ..Default::default() });
+    }
     let page = Page { view, watch, compacted: counters.compacted, page_bytes, visit };
     if let Some(recent) = recent {
         return page.fill(recent.changes(watch.start_revision).map(Ok), recent.revision());
@@ -201,9 +209,10 @@ fn visit_page(
         Err(Error::TooMuchWork) => watch.start_revision,
         first => first?.unwrap_or(counters.revision + 1),
     };
-    let changes = Version::scan(view, Stamp { revision, change: 0 })
+    let mut changes = Version::scan(view, Stamp { revision, change: 0 })
         .map(|found| found.map(|(stamp, _, version)| Change::new(stamp, version, None)));
-    page.fill(changes, counters.revision)
+    let first = page.read_ahead(&mut changes)?;
+    page.fill(first.into_iter().map(Ok).chain(changes), counters.revision)
 }
 
 /// As [`PAGE_BYTES`] counts it.
@@ -220,6 +229,34 @@ struct Page<'a, V> {
 }
 
 impl<V: View> Page<'_, V> {
+    /// Takes about a page of `changes`, and reads their values side by side, and not one by one.
+    fn read_ahead(
+        &self,
+        changes: impl Iterator<Item = Result<Change, Error>>,
+    ) -> Result<Vec<Change>, Error> {
+        let (mut taken, mut places, mut records) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut changes, mut bytes) = (changes.take(PAGE_CHANGES), 0);
+        while bytes < self.page_bytes
+            && let Some(change) = changes.next().transpose()?
+        {
+            let record = change.facts.map(|facts| Record { stamp: change.stamp, facts });
+            bytes += change.key.len();
+            if let Some(record) = record.filter(|_| change.concerns(self.watch)) {
+                let values = 1 + usize::from(self.watch.prev_kv);
+                bytes += size_of::<Event>() + values * record.facts.value_bytes as usize;
+                places.push(taken.len());
+                records.push(record);
+            }
+            taken.push(change);
+        }
+        let mut places = places.into_iter();
+        Record::visit_values(self.view, &records, &mut |value| {
+            taken[places.next().expect("one value for each record")].value = Some(value);
+            Ok(())
+        })?;
+        Ok(taken)
+    }
+
     /// `changes` are all that may concern the watch, up to revision `last`.
     fn fill(
         self,
@@ -232,6 +269,9 @@ impl<V: View> Page<'_, V> {
             let change = change?;
             let change = change.borrow();
             let Stamp { revision, change: place } = change.stamp;
+            if revision > last_revision(self.watch) {
+                break;
+            }
             if place == 0 && (bytes >= self.page_bytes || passed >= PAGE_CHANGES) {
                 last = revision - 1;
                 break;
@@ -247,7 +287,10 @@ impl<V: View> Page<'_, V> {
                 (self.visit)(event)?;
             }
         }
-        Ok(WatchResponse { header: header(last), ..Default::default() })
+        Ok(WatchResponse {
+            header: header(last.min(last_revision(self.watch))),
+            ..Default::default()
+        })
     }
 }
 

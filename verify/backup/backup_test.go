@@ -92,6 +92,11 @@ func TestABackupBehindTheHistoryTakesADifferenceAndIsPruned(t *testing.T) {
 	}
 	v.restore(s, "--prefix=patient/3/", "--at", earlyAt).fails("cannot restore")
 	v.verify().succeeds("620 records")
+
+	following := v.backUp(s, "--follow")
+	following.says("Following")
+	must(t, os.Rename(v.place, v.place+".gone"))
+	following.fails("is missing")
 }
 
 // They span more watches than a backup has open at once.

@@ -37,6 +37,7 @@ const CATCH_UP_TIME: Duration = Duration::from_secs(5);
 const STOP_TIME: Duration = Duration::from_secs(20);
 /// A single run gives up after falling behind so often in each shard.
 const GAPS_MAX: usize = 8;
+const ENTRIES_PER_CHECK: u64 = 4;
 const STEPS_MAX: usize = 1024;
 
 pub struct Options {
@@ -168,7 +169,8 @@ impl Writer {
 
     /// Takes the backup over, or stores its first entry.
     async fn begin(&mut self) -> Result<()> {
-        self.draft = match self.archive.is_unused().await? {
+        let is_first_try = self.stored.borrow().is_none();
+        self.draft = match is_first_try && self.archive.is_unused().await? {
             true => Entry::first(self.cluster, self.revisions().await?),
             false => self.take_over().await?,
         };
@@ -216,6 +218,7 @@ impl Writer {
                 bail!(Refusal::OtherWriter(place));
             }
         }
+        self.archive.entry(newest.generation().first).await?;
         newest.move_on();
         Ok(newest)
     }
@@ -293,6 +296,11 @@ impl Writer {
     }
 
     async fn commit(&mut self) -> Result<()> {
+        // A place that was emptied would otherwise go on taking entries, and look fresh.
+        let (number, first) = (self.draft.number, self.draft.generation().first);
+        if number > first && number.is_multiple_of(ENTRIES_PER_CHECK) {
+            self.archive.entry(first).await?;
+        }
         self.draft.written = Time::now();
         if let Some(keep) = self.options.keep {
             self.draft.forget_before(self.draft.written - keep);

@@ -25,4 +25,5 @@
 - [real-traffic](../real-traffic.md): measuring a loaded store on a real disk, with two generators, and what limits each figure.
 - [benchmark-threads](../benchmark-threads.md): offering load without blurring its latency.
 - [benchmark-checking](../benchmark-checking.md): checking every answer without keeping a history.
+- [serve-first](../serve-first.md): keepers that serve while they lack values, and a saved list of the live ones.
 - [repair-in-windows](../repair-in-windows.md): refills, rebuilds and `recover` with many pages in flight, and a count that pins no snapshot.

@@ -26,6 +26,8 @@ type survey struct {
 		Name, State string
 		Details     Details
 		Offences    []string
+		// A leader has this only until it is known to lack no value.
+		PercentDone *int `json:"percent_done"`
 	}
 	Shards []Shard
 	Spare  int `json:"failures_to_spare"`
@@ -96,7 +98,7 @@ func (c *Cluster) LeaderAmong(keepers Nodes) (leader *Node, err error) {
 // AwaitHealthy waits until one keeper leads, the others stand by and all acceptors vote.
 func (c *Cluster) AwaitHealthy() error {
 	if c.Sharded() {
-		return c.await("service in every shard", survey.shardsInService)
+		return c.await("service in every shard", func(s survey) bool { return s.shardsInService() && s.leadersAreWhole() })
 	}
 	return c.AwaitInService(c.Nodes)
 }
@@ -108,8 +110,17 @@ func (c *Cluster) AwaitInService(nodes Nodes) error {
 		following := nodes.Where(func(n *Node) bool {
 			return status[n.Name] == "standby" || status[n.Name] == "voting"
 		})
-		return len(status.leaders(nodes)) == 1 && len(following) == len(nodes)-1
+		return len(status.leaders(nodes)) == 1 && len(following) == len(nodes)-1 && report.leadersAreWhole()
 	})
+}
+
+func (s survey) leadersAreWhole() bool {
+	for _, node := range s.Nodes {
+		if node.State == "leader" && node.PercentDone != nil {
+			return false
+		}
+	}
+	return true
 }
 
 func (s Status) leaders(nodes Nodes) Nodes {

@@ -47,7 +47,7 @@ async fn answer(keeper: &keeper_server::Handle, request: &str) -> Result<String>
         Some(("book", patient)) if patient.len() <= NAME_BYTES_MAX => {
             keeper.write(patient.to_owned().into()).await?.to_vec()
         }
-        None if request == "list" => diary::bookings(&keeper.read().await?)?.join(&b", "[..]),
+        None if request == "list" => keeper.read_with(diary::bookings).await??.join(&b", "[..]),
         None if request == "role" => return Ok(format!("{:?}", keeper.status().state)),
         _ => bail!("say `book NAME` (of up to {NAME_BYTES_MAX} bytes), `list` or `role`"),
     };

@@ -26,11 +26,21 @@ pub struct Value {
 }
 
 /// All that a header says about a value, which is all that it takes to rebuild it.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct ValueRef {
     pub address: Address,
+    /// Only keepers may be sent it.
+    #[serde(serialize_with = "serialize_key", deserialize_with = "deserialize_key")]
     pub key: ValueKey,
     pub len: u32,
+}
+
+fn serialize_key<S: serde::Serializer>(key: &ValueKey, to: S) -> Result<S::Ok, S::Error> {
+    key.expose().serialize(to)
+}
+
+fn deserialize_key<'de, D: serde::Deserializer<'de>>(from: D) -> Result<ValueKey, D::Error> {
+    Deserialize::deserialize(from).map(|bytes| ValueKey::from_bytes(&bytes))
 }
 
 pub struct RebuiltValue {

@@ -6,10 +6,12 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use dealing::{Entry, Rebuilt, Value};
+use dealing::{Entry, Rebuilt, Value, ValueRef};
 use paxos::{AcceptorId, Address, Ballot, Chain, Fragment, KeeperId, MemberId, Share, Slot};
 use store::gc::Scanned;
-use store::{Applier, Flusher, FoundValues, Maintainer, Progress, Ran, Snapshot, ValueSearch};
+use store::{
+    Applier, Flusher, FoundValues, Maintainer, Progress, Ran, Snapshot, ValueSearch, Wanted,
+};
 
 use crate::messages::Ask;
 
@@ -53,6 +55,8 @@ pub(crate) enum Finished {
     Copies(KeeperId, Ask, Vec<Entry>),
     /// Stored values, read for a keeper that lacks them.
     Values(KeeperId, Ask, Range<Address>, Vec<Value>),
+    /// The same for its clients, and those that are not here.
+    Needed(KeeperId, Ask, Vec<Value>, Vec<ValueRef>),
     Term(Ballot, TermResult),
 }
 
@@ -107,6 +111,7 @@ pub(crate) enum ValueResult {
     Searching(ValueSearch),
     Found(FoundValues),
     Rebuilt {
+        is_urgent: bool,
         page: Address,
         values: Vec<Value>,
         forgers: Vec<MemberId>,
@@ -141,6 +146,8 @@ pub(crate) enum ReplicatorResult {
         slots: Range<Slot>,
         /// Where that ends. None if the slots have been trimmed since, or this keeper lacks a value.
         redealt: Option<(Slot, Redealt)>,
+        /// The values of these slots that this keeper lacks.
+        wanted: Wanted,
         bytes_read: usize,
         /// About how many values the acceptor's gap has, if the job counted them.
         values_in_gap: Option<u64>,

@@ -32,7 +32,7 @@ use crate::outbox::{Outbox, Output};
 use crate::peers::Peers;
 use crate::pending::{Reads, Refusals, Writes};
 use crate::progress::Progress;
-use crate::repair::{CatchUpRate, ValueFetcher, ValueServer};
+use crate::repair::{CatchUpRate, NeedFetcher, ValueFetcher, ValueServer};
 use crate::settings::Settings;
 use crate::status::Offence;
 use crate::streak::Streak;
@@ -114,6 +114,7 @@ impl Keeper {
             catch_up_rate: CatchUpRate::new(&settings.tuning, now),
             subscription: Subscription::new(rng.next_u64(), now),
             value_fetcher: ValueFetcher::default(),
+            need_fetcher: NeedFetcher::default(),
             value_server: ValueServer::default(),
             progress: Progress::default(),
             election: Election::new(
@@ -220,7 +221,7 @@ impl Keeper {
                 match done.result {
                     Ok(finished) => self.finish(finished, now),
                     // It was a job of a term, which cannot go on without the job's parts.
-                    Err(store::Error::Missing) => self.step_down("a value is missing", now),
+                    Err(store::Error::Missing(_)) => self.step_down("a value is missing", now),
                     Err(error) => self.job_failure = Some(error),
                 }
             }
@@ -343,6 +344,13 @@ impl Keeper {
                     now,
                 );
             }
+            (Message::NeedValues(ask, need), _) => {
+                self.value_server.handle_need(from, ask, need, &mut self.out);
+            }
+            (Message::NeededValues(ask, values), _) => {
+                let (demand, timing) = (self.log.reader().demand(), self.settings.timing());
+                self.need_fetcher.handle_values((from, ask), values, demand, timing, now);
+            }
             // One that was delayed must not unseat a later leader.
             (Message::TakeOver(ballot), None)
                 if may_take_over && ballot >= self.election.highest_ballot() =>
@@ -387,6 +395,13 @@ impl Keeper {
             }
             (Finished::Values(to, ask, range, values), _) => {
                 self.value_server.finish(to, ask, (range, values), &mut self.out);
+            }
+            (Finished::Needed(to, ask, values, mut absent), term) => {
+                // Only a leader has a source that the other keeper has not.
+                absent.retain(|it| term.is_some() && it.address.slot < self.log.committed().end());
+                let patience = self.settings.timing().silence / 2 * u32::from(!absent.is_empty());
+                let rest = self.log.reader().demand().want(absent);
+                self.value_server.finish_need((to, ask), values, (rest, now + patience));
             }
             (Finished::Term(ballot, finished), Some(term)) if term.lead().ballot == ballot => {
                 term.finish(finished, context!(self, now));
@@ -505,7 +520,8 @@ impl Keeper {
         self.followers.poll(log, &self.catch_up_rate, settings, now, out);
         self.subscription.poll(log, peers, settings, now, out);
         self.value_fetcher.poll(log, peers, &self.catch_up_rate, settings, now, out);
-        self.value_server.poll(log, out);
+        self.need_fetcher.poll(log.reader().demand(), peers, settings, now, out);
+        self.value_server.poll(log, now, out);
         log.poll(&settings.machine, now, out);
         self.announce(now);
     }

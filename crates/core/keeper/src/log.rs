@@ -13,7 +13,9 @@ use std::time::Duration;
 
 use dealing::Entry;
 use paxos::{Chain, DealingId, Slot, Tag};
-use store::{Appender, Applier, Flusher, Maintainer, Reader, Snapshot, StateMachine, Store};
+use store::{
+    Appender, Applier, Flusher, Maintainer, Reader, Snapshot, StateMachine, Store, Wanted,
+};
 
 use crate::job::{Finished, Lane, LogResult};
 use crate::messages::{MESSAGE_BYTES, Position, fill};
@@ -362,7 +364,8 @@ impl Excerpt {
 
     /// Like [`Excerpt::load`], but only up to `end` or the first entry that lacks a live value. Whoever
     /// is sent an entry's share takes its fragments for all that there are.
-    pub fn load_complete(self, end: Slot) -> Result<Vec<Entry>, store::Error> {
+    /// Also has the missing values fetched.
+    pub fn load_complete(self, end: Slot) -> Result<(Vec<Entry>, Wanted), store::Error> {
         let snapshot =
             if let Self::Stored { snapshot, .. } = &self { Some(snapshot.clone()) } else { None };
         let is_complete = |entry: &Entry| {
@@ -370,7 +373,11 @@ impl Excerpt {
                 .as_ref()
                 .map_or_else(|| store::has_all_values(entry), |it| it.has_live_values(entry))
         };
-        Ok(self.load_below(end)?.into_iter().take_while(is_complete).collect())
+        let (mut entries, mut wanted) = (self.load_below(end)?, Wanted::default());
+        for (entry, snapshot) in entries.iter_mut().zip(snapshot.iter().cycle()) {
+            wanted.add(snapshot.complete(entry)?);
+        }
+        Ok((entries.into_iter().take_while(is_complete).collect(), wanted))
     }
 
     /// Like [`Excerpt::load`], without any values.

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use dealing::{Entry, Value};
+use dealing::{Entry, Value, ValueRef};
 use paxos::{
     AcceptorSet, Address, Addresses, Ballot, Chain, DealingId, KeeperId, KeyCheck, Slot, Tag,
 };
@@ -58,6 +58,9 @@ pub enum Message {
         subscription: u64,
         end: Slot,
     },
+    /// Asks for committed values that a request waits for. A leader fetches those that it lacks.
+    NeedValues(Ask, Vec<ValueRef>),
+    NeededValues(Ask, Vec<Value>),
 }
 
 /// Names a request for bulk, by when it was first made. It may be repeated at will: only the first
@@ -294,7 +297,11 @@ impl Message {
     /// Whether it may hold megabytes, which heartbeats and short replies must not wait behind.
     pub fn is_bulk(&self) -> bool {
         match self {
-            Self::Submit { .. } | Self::Feed(_) | Self::Fed { .. } | Self::Values(..) => true,
+            Self::Submit { .. }
+            | Self::Feed(_)
+            | Self::Fed { .. }
+            | Self::Values(..)
+            | Self::NeededValues(..) => true,
             Self::Outcomes(_, outcomes) => {
                 outcomes.iter().map(|(_, outcome)| outcome.weight()).sum::<usize>() > 1 << 20
             }
@@ -344,9 +351,10 @@ impl wire::Message for Message {
             Self::Feed(Feed { entries, .. })
             | Self::Append(Append { entries, .. })
             | Self::Fetched(_, entries) => entries.visit_bulk(visit),
-            Self::Values(.., values) => values.visit_bulk(visit),
+            Self::Values(.., values) | Self::NeededValues(_, values) => values.visit_bulk(visit),
             Self::Heartbeat(_)
             | Self::AskValues(..)
+            | Self::NeedValues(..)
             | Self::Fed { .. }
             | Self::AskReadIndex { .. }
             | Self::ReadIndex(_)

@@ -43,7 +43,7 @@ use crate::{Options, ShareReader, Storage};
 const QUEUE_BYTES_MAX: u64 = 128 << 20;
 
 /// A leader asks for one range at a time.
-const FETCHES_MAX: usize = 8;
+const FETCHES_MAX: usize = 16;
 
 /// How long a shard stays closed after the disk was full.
 const SPACE_INTERVAL: Duration = Duration::from_secs(1);

@@ -1,5 +1,8 @@
 //! Turns what went wrong into gRPC statuses. Stock clients match etcd's codes and texts exactly.
 
+use std::error::Error;
+use std::sync::Arc;
+
 use keeper::Refusal;
 use records::{Failure, Rejection};
 use tonic::{Code, Status};
@@ -70,15 +73,23 @@ pub fn rejected(rejection: Rejection) -> Status {
 pub fn failed(failure: Failure) -> Status {
     match failure {
         Failure::Rejected(rejection) => rejected(rejection),
-        Failure::Fault(store::Error::Missing) => Status::unavailable(LACKS_VALUE),
+        Failure::Fault(missing @ store::Error::Missing(_)) => {
+            let mut status = Status::unavailable(LACKS_VALUE);
+            status.set_source(Arc::new(missing));
+            status
+        }
         Failure::Fault(fault) => {
             Status::unavailable(format!("blindlog: this keeper cannot read its store: {fault}"))
         }
     }
 }
 
-pub fn lacks_value(status: &Status) -> bool {
-    status.message() == LACKS_VALUE
+/// The values that a read lacked, if that is why it failed at this keeper.
+pub fn wanted(status: &Status) -> Option<store::Wanted> {
+    match status.source()?.downcast_ref()? {
+        store::Error::Missing(wanted) => Some(wanted.clone()),
+        _ => None,
+    }
 }
 
 pub fn unsupported(what: &str) -> Status {

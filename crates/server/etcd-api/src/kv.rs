@@ -181,21 +181,20 @@ impl Api {
         }
     }
 
-    /// A read is confirmed while the store is whole, but is answered from a later state. In a keeper
-    /// that is catching up, that may lack values which have died since. The read is then confirmed
-    /// anew, which waits until the keeper has caught up, or goes to the leader.
+    /// One that lacks values is confirmed anew for each try, and so goes to the leader if this keeper
+    /// has fallen behind meanwhile.
     pub async fn read(
         &self,
         shard: ShardId,
         request: Request,
         quota: &ConnectionQuota,
     ) -> Outcome<Answer> {
-        let request = Arc::new(request);
-        match self.try_read(shard, &request, quota).await {
-            Err(status) if errors::lacks_value(&status) => {
-                Box::pin(self.try_read(shard, &request, quota)).await
+        let (request, mut fetches) = (Arc::new(request), Default::default());
+        loop {
+            match self.try_read(shard, &request, quota).await {
+                Err(error) if Box::pin(self.has_fetched(shard, &mut fetches, &error)).await => {}
+                outcome => return outcome,
             }
-            outcome => outcome,
         }
     }
 

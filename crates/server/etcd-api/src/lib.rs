@@ -16,6 +16,7 @@ mod cluster;
 mod connection;
 mod cork;
 mod errors;
+mod fetching;
 mod grpc;
 mod inflow;
 mod keepalive;

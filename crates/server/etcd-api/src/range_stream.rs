@@ -257,10 +257,10 @@ impl Cursor {
     /// Reads the next chunk. It keeps room until it is sent, unless the stream `has_room` for it.
     async fn advance(&mut self, api: &Api, quota: &ConnectionQuota, has_room: bool) -> Outcome<()> {
         let room = quota.chunks.wait(CHUNK.response_bytes).await;
-        let mut read = self.read(api, quota).await;
+        let mut read = self.read_whole(api, quota).await;
         // The keeper has started over, or is catching up. A new confirmation waits for it, or leaves it out.
         if read.is_err() && self.store.take().is_some() {
-            read = self.read(api, quota).await;
+            read = self.read_whole(api, quota).await;
         }
         let chunk = read?.and_then(|it| Chunk::open(if has_room { it } else { holding(it, room) }));
         Ok(chunk.map(|chunk| {
@@ -274,6 +274,16 @@ impl Cursor {
             self.range.key = chunk.next.clone().unwrap_or_default();
             self.chunk = Chunk { revision, ..chunk };
         }))
+    }
+
+    async fn read_whole(&mut self, api: &Api, quota: &ConnectionQuota) -> Outcome<Bytes> {
+        let mut fetches = Default::default();
+        loop {
+            match self.read(api, quota).await {
+                Err(error) if api.has_fetched(self.shard, &mut fetches, &error).await => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     async fn read(&mut self, api: &Api, quota: &ConnectionQuota) -> Outcome<Bytes> {

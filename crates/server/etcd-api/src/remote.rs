@@ -13,6 +13,7 @@ use tonic::Status;
 use crate::answer::{Answer, CHUNK, Outcome, REMOTE_PART, ReadGuard, SMALL_READ};
 use crate::answer::{LONG_READ, LONG_REMOTE_READ, SHORT_READ, SMALL_REMOTE_READ, TINY_REMOTE_READ};
 use crate::answer::{is_cold, is_over_budget, sorted_out};
+use crate::fetching::has_fetched;
 use crate::quota::ConnectionQuota;
 use crate::watch::{Ask, Source};
 use crate::{Api, errors};
@@ -40,7 +41,7 @@ pub enum Question {
 struct Asked(u64, Question);
 
 /// How large an answer may be. A read is tried with each in turn.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Size {
     Tiny,
     Small,
@@ -138,6 +139,22 @@ impl Api {
                 return Source { api: self, shard, client }.answer(keeper, ask, watch).await;
             }
         };
+        let mut fetches = Default::default();
+        loop {
+            match self.read_for_another(&keeper, client, size, request.clone()).await {
+                Err(error) if has_fetched(&keeper, &mut fetches, &error).await => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn read_for_another(
+        &self,
+        keeper: &keeper_server::Handle,
+        client: ClientId,
+        size: Size,
+        request: Bytes,
+    ) -> Outcome<Bytes> {
         let request = Request::decode(request).map_err(errors::rejected)?;
         let snapshot = keeper.read().await.map_err(errors::refused)?;
         let (threads, budget) = match size {

@@ -43,7 +43,13 @@ impl Api {
             let mut answer = self.read(shard, request.clone(), quota).await?;
             // The merge may drop most of it.
             if part.limit > 0 && matches!(answer, Err(Rejection::ResponseTooLarge)) {
-                answer = self.read_part(shard, request, quota).await?;
+                let mut fetches = Default::default();
+                answer = loop {
+                    match self.read_part(shard, request.clone(), quota).await {
+                        Err(error) if self.has_fetched(shard, &mut fetches, &error).await => {}
+                        outcome => break outcome?,
+                    }
+                };
             }
             answer.map_err(errors::rejected)
         });

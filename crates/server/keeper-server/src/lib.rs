@@ -12,6 +12,7 @@ mod calls;
 mod confirmations;
 pub mod disk_key;
 mod driver;
+mod fetches;
 mod host;
 mod inquiry;
 pub mod key_file;
@@ -38,6 +39,7 @@ use store::{Reader, Snapshot};
 use tokio::sync::{oneshot, watch};
 
 pub use calls::Answerer;
+pub use fetches::Fetches;
 pub use host::{CONFIGURATION_SHARD, Host, prepare, start};
 use keeper::{Input, Refusal, Status};
 pub use machine::{Command, Outdated, configuration};
@@ -83,7 +85,8 @@ impl Handle {
     }
 
     /// Returns committed state that includes every write acknowledged before the call. Rights
-    /// that are checked afterwards are no older than that state's.
+    /// that are checked afterwards are no older than that state's. It may lack values, which
+    /// [`Handle::read_with`] waits for.
     pub async fn read(&self) -> Result<Snapshot, Refusal> {
         let (answer, answered) = reactors::ask();
         self.0.requests.send(Request::Read(answer))?;

@@ -5,7 +5,7 @@
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use paxos::{MemberId, Reply};
+use paxos::{Fragment, MemberId, Reply};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::requests::{self, Request};
@@ -17,6 +17,8 @@ use keeper::{Input, Refusal};
 const REPLIES_MAX: u32 = 2048;
 /// Of the kinds that may be of any size. A keeper asks for one at a time.
 const LARGE_REPLIES_MAX: u32 = 4;
+/// Fragments of up to this size count as a quarter of that, since a keeper asks for nine at a time.
+const FRAGMENTS_BYTES_MAX: usize = 4 << 20;
 /// A heartbeat's answer that reports more damage than this counts as large.
 const DAMAGED_RANGES_MAX: usize = 256;
 
@@ -79,7 +81,10 @@ impl ReplyQuota {
             | Reply::Outbid { .. }
             | Reply::Lost(_) => false,
         };
+        let is_page = matches!(&reply, Reply::Fragments(_, it)
+            if it.fragments.iter().map(Fragment::weight).sum::<usize>() <= FRAGMENTS_BYTES_MAX);
         let size = if is_large { REPLIES_MAX / LARGE_REPLIES_MAX } else { 1 };
+        let size = if is_page { size / 4 } else { size };
         let room = self.room.clone().try_acquire_many_owned(size).ok()?;
         Some(Mail::Reply { from: self.owner, reply, _room: room })
     }

@@ -37,7 +37,7 @@ pub fn read_chunk(
     let Request::Range(range) = request else { return Err(Rejection::Malformed.into()) };
     let view = &Metered { view, meter: &Meter::new(budget.keys, progress) };
     request.check_branches(view)?;
-    encode_chunk(view, Counters::for_client(view)?, range, budget)
+    view.meter.gathering(|| encode_chunk(view, Counters::for_client(view)?, range, budget))
 }
 
 /// Like [`read_chunk`], of a store that is being loaded, and of no other.

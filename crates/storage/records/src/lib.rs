@@ -202,11 +202,11 @@ impl Records {
 impl StateMachine for Records {
     /// `command` comes from [`Request::encode`], and the reply goes to [`decode_reply`].
     fn execute(&self, mut command: Bytes, tx: &mut Transaction) -> Result<Bytes, store::Error> {
-        match RequestId::take(&mut command) {
+        tx.gathering(|tx| match RequestId::take(&mut command) {
             Ok(None) => self.execute_now(command, tx),
             Ok(Some(id)) => self.ids.once(&id, command, tx, |it, tx| self.execute_now(it, tx)),
             Err(rejection) => Ok(rejection::reject(rejection)),
-        }
+        })
     }
 
     fn prepare(&self, commands: &[Bytes], tx: &mut Transaction) -> Result<(), store::Error> {
@@ -274,11 +274,11 @@ pub fn read_until_cancelled(
     request.check_branches(view)?;
     let (counters, sort_bytes) = (Counters::for_client(view)?, budget.response_bytes);
     let mut reading = Reading { view, counters, budget: &mut budget, sort_bytes };
-    match request {
+    meter.gathering(|| match request {
         Request::Range(range) => reading.range(range),
         Request::Txn(txn) if request.is_read_only() => Ok(reading.txn(txn)?.encode_to_vec().into()),
         _ => Err(Rejection::Malformed.into()),
-    }
+    })
 }
 
 /// One shard's part of a range with a limit, for a [`Merge`]. If its records do not fit, it ends with
@@ -292,8 +292,9 @@ pub fn read_part(
     let Request::Range(range) = request else { return Err(Rejection::Malformed.into()) };
     let view = &Metered { view, meter: &Meter::new(budget.keys, progress) };
     request.check_branches(view)?;
-    Reading { view, counters: Counters::for_client(view)?, budget: &mut budget, sort_bytes: 0 }
-        .part(range)
+    let counters = Counters::for_client(view)?;
+    view.meter
+        .gathering(|| Reading { view, counters, budget: &mut budget, sort_bytes: 0 }.part(range))
 }
 
 /// The revision of the last change in `view`.

@@ -1,5 +1,5 @@
-//! [`Bodies`] finds what committed rows hold: in the log's tail, in the cache, or on the disk.
-//! Values are sealed in all three, and are opened on the reader's thread.
+//! [`Bodies`] finds what committed rows hold: in the log's tail, in the cache, on the disk, or among
+//! the values that were fetched for requests. Values are sealed in all four, and are opened on the reader's thread.
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -10,7 +10,7 @@ use crate::cache::BodyCache;
 use crate::entries::Entries;
 use crate::record::PREFIX_BYTES;
 use crate::row::Place;
-use crate::{Error, Result, Visit, Wait};
+use crate::{Demand, Error, Result, Visit, Wait};
 
 /// A read of more than this, which no single record is, is a scan. It leaves no trace in the cache.
 const CACHED_READ_BYTES_MAX: u64 = 2 << 20;
@@ -25,6 +25,7 @@ const READS_AT_ONCE: usize = 32;
 pub(crate) struct Bodies<'a> {
     pub entries: &'a Entries,
     pub cache: &'a BodyCache,
+    pub demand: &'a Demand,
 }
 
 /// Bodies to fetch from the disk, each with its position in the answer.
@@ -96,7 +97,7 @@ impl Bodies<'_> {
         let (mut bodies, mut cold, mut recent) = (Vec::with_capacity(places.len()), Vec::new(), 0);
         let look_up = if should_cache { BodyCache::get } else { BodyCache::peek };
         for place in places {
-            let body = self.entries.recent_body(place)?.inspect(|_| recent += 1);
+            let body = self.entries.recent_body(place).inspect(|_| recent += 1);
             match body.or_else(|| look_up(self.cache, place)) {
                 Some(body) => bodies.push(body),
                 None if wait != Wait::ForDisk => return Err(Error::WouldBlock),
@@ -150,10 +151,26 @@ impl Bodies<'_> {
     }
 
     fn read_values(self, cold: &[Cold], bodies: &mut [Bytes]) -> Result<()> {
-        let wanted = cold.iter().filter_map(|(place, _)| place.value);
-        let values = self.entries.values.get_all(&Vec::from_iter(wanted))?;
-        cold.iter().zip(values).for_each(|((_, position), value)| bodies[*position] = value);
-        Ok(())
+        if cold.is_empty() {
+            return Ok(());
+        }
+        // Until a slot is synced, the files may hold the values of a dealing that lost.
+        let synced = self.entries.synced();
+        let addresses = cold.iter().filter_map(|(place, _)| place.value);
+        let written = addresses.clone().filter(|address| address.slot < synced);
+        let (found, mut absent) = (self.entries.values.get_all(written.collect())?, Vec::new());
+        for ((place, position), address) in cold.iter().zip(addresses) {
+            let stored = found.binary_search_by_key(&address, |it| it.address).ok();
+            match stored.map(|at| found[at].clone()).or_else(|| self.demand.get(address)) {
+                Some(value) => bodies[*position] = value.body.as_bytes().clone(),
+                None => absent.push(place),
+            }
+        }
+        if absent.is_empty() {
+            return Ok(());
+        }
+        self.entries.values.report(absent.iter().filter_map(|place| place.value));
+        Err(Error::Missing(self.demand.want(absent.into_iter().filter_map(Place::value_ref))))
     }
 }
 

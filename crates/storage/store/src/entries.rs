@@ -13,11 +13,11 @@ use dealing::Entry;
 use parking_lot::RwLock;
 use paxos::Slot;
 
+use crate::Result;
 use crate::batch::entry_bytes;
 use crate::record::{self, PREFIX_BYTES};
 use crate::row::Place;
 use crate::value_files::ValueFiles;
-use crate::{Error, Result};
 
 /// The prefix, and an allowance for the frame that the segments add.
 pub(crate) const ENTRY_OVERHEAD_BYTES: usize = PREFIX_BYTES + 32;
@@ -198,25 +198,20 @@ impl Entries {
         record::read(&self.log, slots.start, end, bytes_max)?.map(|it| Ok(it?.entry)).collect()
     }
 
-    /// The body as it is stored. `place` must be applied. None if it has left memory, and lies on the disk.
-    pub fn recent_body(&self, place: &Place) -> Result<Option<Bytes>> {
+    /// The body as it is stored. `place` must be applied. None if it is not in memory.
+    pub fn recent_body(&self, place: &Place) -> Option<Bytes> {
         if place.len == 0 {
-            return Ok(Some(Bytes::new()));
+            return Some(Bytes::new());
         }
         let (tail, slot) = (self.tail.read(), place.origin());
         if slot < tail.start {
-            return Ok(None);
+            return None;
         }
         let entry = &tail.entries[tail.position(slot)];
         let Some(address) = place.value else {
-            return Ok(Some(entry.batch.expose().slice(place.span())));
+            return Some(entry.batch.expose().slice(place.span()));
         };
-        match entry.value(address) {
-            Some(value) => Ok(Some(value.body.as_bytes().clone())),
-            // Until then the files may hold the value of a dealing that lost.
-            None if slot >= tail.synced => Err(Error::Missing),
-            None => Ok(None),
-        }
+        entry.value(address).map(|value| value.body.as_bytes().clone())
     }
 }
 

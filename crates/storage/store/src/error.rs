@@ -26,9 +26,9 @@ pub enum Error {
     /// Not a fault: the slot that was asked for lies below the trim point.
     #[error("the slot has been trimmed")]
     Trimmed,
-    /// Not a fault: the store lacks a value that was asked for, and is not whole until it has it.
+    /// Not a fault: the store lacks values that were asked for. Keep this, and try again.
     #[error("a value is missing here, and is being fetched again")]
-    Missing,
+    Missing(crate::Wanted),
     /// Not a fault: the read was [not to wait](crate::Wait), and should be tried where it may.
     #[error("the read would have to wait for the disk")]
     WouldBlock,

@@ -17,6 +17,7 @@ use crate::receipts::{CommandId, Receipts};
 use crate::transaction::{Allowance, Leftovers};
 use crate::{
     Error, Options, Progress, Proposal, Reader, Result, Snapshot, StateMachine, Transaction, Wait,
+    Wanted,
 };
 
 /// The most that one command may write, and the most that its reply may hold. With what shares its
@@ -46,6 +47,9 @@ pub struct Executor {
     tx: Transaction,
     pub(crate) rewriter: Rewriter,
     passed_over: Vec<usize>,
+    lacking: Vec<(usize, Wanted)>,
+    /// What housekeeping lacked at its last turns.
+    wanted: Wanted,
     work_done: Vec<u64>,
     run_keys_max: usize,
     progress: Progress,
@@ -149,6 +153,8 @@ impl Executor {
             tx,
             rewriter,
             passed_over: Vec::new(),
+            lacking: Vec::new(),
+            wanted: Wanted::default(),
             work_done: Vec::new(),
             run_keys_max: RUN_KEYS_MAX,
             progress,
@@ -189,6 +195,11 @@ impl Executor {
         &self.passed_over
     }
 
+    /// The ones among those that were undone because they read missing values.
+    pub fn take_lacking(&mut self) -> Vec<(usize, Wanted)> {
+        std::mem::take(&mut self.lacking)
+    }
+
     /// For each command that the last run reached, its work as a [`Meter`](crate::Meter) counts it.
     pub fn work_done(&self) -> &[u64] {
         &self.work_done
@@ -226,6 +237,7 @@ impl Executor {
         self.tx.tenure.get_or_insert_with(crate::Tenure::begin).begin_run(work.since_last_run);
         self.tx.drops_history = work.drops_history;
         self.passed_over.clear();
+        self.lacking.clear();
         self.work_done.clear();
         self.refused.clear();
         self.share_out(work.room);
@@ -309,6 +321,11 @@ impl Executor {
                     }
                     continue;
                 }
+                Err(Error::Missing(wanted)) => {
+                    self.tx.discard();
+                    self.lacking.push((position, wanted));
+                    None
+                }
                 reply => reply?,
             };
             held_bytes += reply.iter().flatten().map(Bytes::len).sum::<usize>();
@@ -373,7 +390,13 @@ impl Executor {
 
     fn housekeep(&mut self) -> Result<()> {
         if !self.budget.holds(Writer::Housekeeping) {
-            self.machine.housekeep(&mut self.tx)?;
+            match self.machine.housekeep(&mut self.tx) {
+                Err(Error::Missing(more)) => {
+                    self.wanted.add(more);
+                    self.tx.discard();
+                }
+                done => self.wanted = done.map(|()| Wanted::default())?,
+            }
             if self.tx.written_bytes() > 0 {
                 self.budget.spend(Writer::Housekeeping, self.tx.written_bytes());
             }

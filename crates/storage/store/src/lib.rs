@@ -27,6 +27,7 @@ mod batch;
 mod bodies;
 mod cache;
 mod commit_file;
+mod demand;
 mod derived;
 mod draft;
 mod entries;
@@ -74,6 +75,7 @@ pub use batch::{
     Written, created_values, has_all_values, references, rekey_values, trim_point, writes,
 };
 pub use cache::{Cache, EXPIRY_INTERVAL};
+pub use demand::{Demand, Wanted};
 pub use derived::{Derive, Derived, Head};
 pub use draft::Proposal;
 pub use error::{Error, Result};
@@ -109,8 +111,8 @@ pub trait StateMachine: Send + Sync + 'static {
     /// An error means a fault of this keeper; a command that is rejected gets a reply.
     /// One that writes or returns more than [`COMMAND_BYTES_MAX`] is undone, but only afterwards.
     ///
-    /// It must pass on [`Error::WouldBlock`] like any other error. The command is then undone, and
-    /// run again, once by the [`Warmer`] and once in earnest. So it must change nothing but `tx`.
+    /// It must pass on [`Error::WouldBlock`] and [`Error::Missing`] like any other error. The command
+    /// is then undone, and run again, by the [`Warmer`] too. So it must change nothing but `tx`.
     /// After [`Error::Refused`] it is undone too, and takes no slot. Only the state machine knows
     /// which commands free room, so it must refuse the others while the disks are
     /// [low](Transaction::low_on_space), and all writes while they are [held](Transaction::is_held).

@@ -3,14 +3,14 @@
 //! Work is counted in bytes that are looked at. Each step is worth about as many as take as long,
 //! and visiting one short key, [`KEY_WORK`], takes a third of a microsecond.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 
 use crate::merge::{Change, KeyRange, Layer};
-use crate::{Derived, Error, Result, Row, Scan, View};
+use crate::{Derived, Error, Payload, Result, Row, Scan, View, Wanted};
 
 pub const KEY_WORK: u64 = 1024;
 /// For each row that a layer yields, even if it is deleted or a newer layer hides it.
@@ -30,6 +30,8 @@ pub struct Meter {
     excusable: Cell<u64>,
     progress: Option<Progress>,
     reported: Cell<u64>,
+    /// Some while the request is [gathering](Self::gathering): what each of its reads has lacked.
+    lacks: RefCell<Option<Vec<Wanted>>>,
 }
 
 /// Lets another thread see that some work is getting on, and call it off.
@@ -52,8 +54,9 @@ impl Meter {
     /// Work beyond that of visiting so many keys, or after `progress` is cancelled, fails with
     /// [`Error::TooMuchWork`].
     pub fn new(keys: usize, progress: Option<Progress>) -> Self {
-        let (limit, (spent, excusable, reported)) = (work_of(keys).into(), Default::default());
-        Self { spent, limit, excess: Error::TooMuchWork, excusable, progress, reported }
+        let (limit, (spent, excusable, reported, lacks)) =
+            (work_of(keys).into(), Default::default());
+        Self { spent, limit, excess: Error::TooMuchWork, excusable, progress, reported, lacks }
     }
 
     pub fn charge(&self, work: u64) -> Result<()> {
@@ -79,6 +82,39 @@ impl Meter {
 
     pub fn spent(&self) -> u64 {
         self.spent.get()
+    }
+
+    /// Lets `request` go on past missing values, so that they are all fetched at once. Those read as
+    /// zeros, and its result is then replaced by [`Error::Missing`]. It must have no other effect.
+    pub fn gathering<T, E: From<Error>>(
+        &self,
+        request: impl FnOnce() -> Result<T, E>,
+    ) -> Result<T, E> {
+        self.begin_gathering();
+        let result = request();
+        self.end_gathering()?;
+        result
+    }
+
+    pub(crate) fn begin_gathering(&self) {
+        assert!(self.lacks.replace(Some(Vec::new())).is_none(), "it is gathering already");
+    }
+
+    pub(crate) fn end_gathering(&self) -> Result<()> {
+        let mut lacks = self.lacks.take().into_iter().flatten();
+        let Some(mut all) = lacks.next() else { return Ok(()) };
+        lacks.for_each(|more| all.add(more));
+        Err(Error::Missing(all))
+    }
+
+    /// What stands in for the bodies of `rows` after `error`, if anything may.
+    pub(crate) fn stand_ins(&self, rows: &[Row], error: Error) -> Result<Vec<Bytes>> {
+        match (error, &mut *self.lacks.borrow_mut()) {
+            (Error::Missing(wanted), Some(lacks)) => lacks.push(wanted),
+            (error, _) => return Err(error),
+        }
+        let zeros = Bytes::from(vec![0; rows.iter().map(Row::body_len).max().unwrap_or(0)]);
+        Ok(rows.iter().map(|row| zeros.slice(..row.body_len())).collect())
     }
 
     /// From now on, work beyond that of visiting so many keys fails with `excess`.
@@ -160,12 +196,14 @@ impl<V: View> View for Metered<'_, V> {
 
     fn bodies(&self, rows: &[Row]) -> Result<Vec<Bytes>> {
         self.meter.charge_bodies(rows)?;
-        self.view.bodies(rows)
+        self.view.bodies(rows).or_else(|error| self.meter.stand_ins(rows, error))
     }
 
     fn visit_payloads(&self, rows: &[Row], visit: crate::Visit) -> Result<()> {
         self.meter.charge_bodies(rows)?;
-        self.view.visit_payloads(rows, visit)
+        self.view.visit_payloads(rows, visit).or_else(|error| {
+            self.meter.stand_ins(rows, error)?.into_iter().map(Payload::Plain).try_for_each(visit)
+        })
     }
 
     fn derived(&self) -> Option<&dyn Derived> {

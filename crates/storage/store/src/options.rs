@@ -37,6 +37,9 @@ pub struct Options {
     pub terms_max: usize,
     /// Some tens of milliseconds' worth.
     pub census_step_rows: usize,
+    /// So many bytes of rows are counted within a second, and so many of headers are followed as soon.
+    /// The list of live values is not saved for fewer.
+    pub unsaved_header_bytes: u64,
     pub derive: Option<Derive>,
     /// A count of a range visits up to this many rows at either end of it.
     pub counted_rows_max: usize,
@@ -81,6 +84,7 @@ impl Options {
             log_to_live_ratio: tuning.log_to_live_ratio,
             terms_max: 4096,
             census_step_rows: 1 << 16,
+            unsaved_header_bytes: tuning.segment_bytes,
             derive: None,
             counted_rows_max: (tuning.segment_bytes >> 13).clamp(8, 8192) as usize,
             // Clients wait behind a chunk, in the executor and on every disk.

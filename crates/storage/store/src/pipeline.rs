@@ -15,7 +15,7 @@ use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 
-use crate::{Executed, Executor, Lack, Progress, Result, Standing, StateMachine, Work};
+use crate::{Executed, Executor, Lack, Progress, Result, Standing, StateMachine, Wanted, Work};
 
 pub struct Pipeline {
     shared: Arc<Shared>,
@@ -63,6 +63,7 @@ pub struct Ran {
     pub batches: Vec<Executed>,
     /// See the methods of [`Executor`] that have these names.
     pub passed_over: Vec<usize>,
+    pub lacking: Vec<(usize, Wanted)>,
     pub refused: Vec<(usize, Lack)>,
     pub work_done: Vec<u64>,
     pub standing: Standing,
@@ -129,6 +130,7 @@ impl RunJob {
             turn: std::mem::replace(turns, *turns + 1),
             batches: Vec::new(),
             passed_over: sound.passed_over().to_vec(),
+            lacking: sound.take_lacking(),
             refused: sound.refused().to_vec(),
             work_done: sound.work_done().to_vec(),
             standing: sound.standing(),

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 
-use dealing::{Entry, Value};
+use dealing::{Entry, Value, ValueRef};
 use parking_lot::Mutex;
 use paxos::{Address, Chain, Room, Slot};
 use segments::Disk;
@@ -15,7 +15,7 @@ use crate::entries::Entries;
 use crate::gc::{Ceiling, Requests};
 use crate::snapshot::{Pin, State};
 use crate::space::Space;
-use crate::{Error, Options, PassProgress, Result, Snapshot};
+use crate::{Demand, Error, Options, PassProgress, Result, Snapshot};
 
 #[derive(Clone)]
 pub struct Reader {
@@ -45,13 +45,15 @@ pub struct Usage {
 /// What the parts of one store have in common.
 pub(crate) struct Shared {
     pub options: Options,
-    disk: Arc<dyn Disk>,
+    pub disk: Arc<dyn Disk>,
     pub entries: Entries,
     /// Whether the index was empty at this opening, and so owes nothing to what the disk held.
     pub is_index_new: bool,
+    pub has_passed_census: AtomicBool,
     pub old_rows: crate::v8::OldRows,
     pub clear_bytes: AtomicU64,
     cache: BodyCache,
+    pub demand: Demand,
     pub space: Mutex<Space>,
     pub ceiling: Mutex<Ceiling>,
     /// The flusher has found that its next step does not fit. It looks again after each tick.
@@ -85,9 +87,17 @@ impl Reader {
         state.has_all_rows() && !state.lacks_values
     }
 
+    /// Whether it has all rows, and room for the values that it lacks. Without that room a leader's
+    /// refill would take the last of its disk, and the shortage would cost the history.
+    pub fn can_serve(&self) -> bool {
+        let held_bytes = self.shared.entries.values.files.bytes_on_disk();
+        let lacking_bytes = self.shared.state().mark.totals.value_bytes.saturating_sub(held_bytes);
+        self.is_whole() || self.has_all_rows() && self.can_take_values(lacking_bytes)
+    }
+
     /// Whether the index was made from the log since the opening, or has passed the census.
     pub(crate) fn is_index_checked(&self) -> bool {
-        self.shared.is_index_new || self.shared.state().pin.live.is_some()
+        self.shared.is_index_new || self.shared.has_passed_census.load(Ordering::Relaxed)
     }
 
     /// The first `count` live values from `from` on that the store lacks. See [`Reader::supply`].
@@ -132,6 +142,20 @@ impl Reader {
             self.shared.watch(self.shared.entries.values.read_listed(addresses, bytes_max))?;
         values.retain(|value| value.address.slot < end);
         Ok((self.shared.watch(snapshot.checked(values))?, next))
+    }
+
+    /// Those of `wanted` that are on the disk, and the others. Their keys vouch for them, so this
+    /// waits for no census.
+    pub fn find_values(&self, mut wanted: Vec<ValueRef>) -> Result<(Vec<Value>, Vec<ValueRef>)> {
+        wanted.sort_by_key(|it| it.address);
+        wanted.dedup_by_key(|it| it.address);
+        let found = self.shared.watch(self.shared.entries.values.find(&wanted))?;
+        wanted.retain(|it| found.binary_search_by_key(&it.address, |it| it.address).is_err());
+        Ok((found, wanted))
+    }
+
+    pub fn demand(&self) -> &Demand {
+        &self.shared.demand
     }
 
     /// Has the values that died below `slot` released soon, without waiting for more to die.
@@ -239,7 +263,9 @@ impl Shared {
             disk,
             entries,
             is_index_new,
+            has_passed_census: AtomicBool::new(false),
             old_rows: Default::default(),
+            demand: Demand::default(),
             space: Mutex::default(),
             ceiling: Mutex::new(Ceiling::new()),
             awaits_space: AtomicBool::new(false),
@@ -253,7 +279,7 @@ impl Shared {
     }
 
     pub fn bodies(&self) -> Bodies<'_> {
-        Bodies { entries: &self.entries, cache: &self.cache }
+        Bodies { entries: &self.entries, cache: &self.cache, demand: &self.demand }
     }
 
     pub fn state(&self) -> Arc<State> {
@@ -330,7 +356,7 @@ impl Shared {
 
     pub fn fail(&self, error: &Error) {
         use Error::{Missing, TooMuchWork, Trimmed, Unfinished, WouldBlock};
-        if !matches!(error, Trimmed | Missing | WouldBlock | TooMuchWork | Unfinished) {
+        if !matches!(error, Trimmed | Missing(_) | WouldBlock | TooMuchWork | Unfinished) {
             self.fault.get_or_init(|| error.clone());
         }
     }

@@ -15,7 +15,9 @@ use crate::memtable::Memtable;
 use crate::merge::{KeyRange, Layer, merge_rows};
 use crate::reader::Shared;
 use crate::row::{Body, Place};
-use crate::{Derived, Error, Footprint, Meter, Reader, Result, Row, Scan, View, Visit, Wait};
+use crate::{
+    Derived, Error, Footprint, Meter, Reader, Result, Row, Scan, View, Visit, Wait, Wanted,
+};
 
 /// Cheap to take and to clone. While it lives, the segments and values that it may read stay on disk.
 #[derive(Clone)]
@@ -155,10 +157,23 @@ impl Snapshot {
         self.lacking(entry).is_ok_and(|lacking| lacking.is_empty())
     }
 
+    /// Has the others fetched, and gives the committed `entry` those that have come.
+    pub fn complete(&self, entry: &mut Entry) -> Result<Wanted> {
+        let wanted = self.shared.demand.want(self.lacking(entry)?);
+        let fetched = Vec::from_iter(wanted.values());
+        if !fetched.is_empty() {
+            let values = Arc::make_mut(&mut entry.values);
+            values.extend(fetched);
+            values.sort_by_key(|value| value.address);
+        }
+        Ok(wanted)
+    }
+
     /// The values that live in a prefix of `slots`, about `bytes_max` of them, and where that prefix
     /// ends. [`Error::Missing`] unless it is certain that these are all.
     pub fn live_values(&self, slots: Range<Slot>, bytes_max: usize) -> Result<(Vec<Value>, Slot)> {
-        let live = self.live().filter(|live| live.end() >= slots.end).ok_or(Error::Missing)?;
+        let live = self.live().filter(|live| live.end() >= slots.end);
+        let live = live.ok_or(Error::Missing(Wanted::default()))?;
         // The list may be older than that, and must not send a new holder what a former one has.
         let first = self.state.mark.totals.dealt_from.clamp(slots.start, slots.end);
         let range = Address::all_of(first..slots.end);

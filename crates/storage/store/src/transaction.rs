@@ -215,6 +215,14 @@ impl Transaction {
         (self.command_bytes, self.next_index) = (0, self.undo_index);
     }
 
+    /// See [`Meter::gathering`]. The state machine must pass the error on.
+    pub fn gathering<T>(&mut self, command: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.meter.begin_gathering();
+        let result = command(self);
+        self.meter.end_gathering().inspect_err(|_| self.discard())?;
+        result
+    }
+
     /// Reads are charged already. This is for the command's other work.
     pub fn meter(&self) -> &Meter {
         &self.meter
@@ -438,7 +446,7 @@ impl Transaction {
         match is_redealt.then(|| self.old_body(&row)) {
             Some(Ok(body)) => row = self.new_row(&row.head.clone(), body.into()),
             // It is left to the next lap.
-            None | Some(Err(Error::Missing)) => {}
+            None | Some(Err(Error::Missing(_))) => {}
             Some(Err(error)) => return Err(error),
         }
         if let Some(address) = row.address() {
@@ -599,7 +607,10 @@ impl View for Transaction {
         self.meter.charge_bodies(rows)?;
         let bodies = Vec::from_iter(rows.iter().map(|row| row.body_or_place()));
         let places = Vec::from_iter(bodies.iter().filter_map(|body| body.as_ref().err().copied()));
-        let mut committed = self.committed.bodies_at(&places, self.wait)?.into_iter();
+        let mut committed = match self.committed.bodies_at(&places, self.wait) {
+            Ok(bodies) => bodies.into_iter(),
+            Err(error) => return self.meter.stand_ins(rows, error),
+        };
         let open = |body: Result<Payload, _>| body.ok().map(|it| it.open());
         bodies.into_iter().filter_map(|it| open(it).or_else(|| committed.next().map(Ok))).collect()
     }

@@ -6,7 +6,6 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use dealing::{Entry, Value, ValueRef};
 use parking_lot::Mutex;
 use paxos::{Address, Slot};
@@ -15,7 +14,7 @@ use values::{Appender, Compactor, Page, Values};
 
 use crate::gc::Live;
 use crate::value_format::ValueFormat;
-use crate::{Error, Options, Result, created_values};
+use crate::{Error, Options, Result, Wanted, created_values};
 
 const COMPLETE: &str = ".values-complete";
 const INCOMPLETE: &str = ".values-incomplete";
@@ -146,20 +145,22 @@ impl ValueFiles {
         Ok(entry.values.len() == created.len())
     }
 
-    /// The sealed values with these ascending addresses. Opening one shows whether it is the right one.
-    pub fn get_all(&self, wanted: &[Address]) -> Result<Vec<Bytes>> {
-        let mut addresses = wanted.to_vec();
+    /// Those of the ascending `addresses` that are here. Opening one shows whether it is the right one.
+    pub fn get_all(&self, mut addresses: Vec<Address>) -> Result<Vec<Value>> {
         addresses.dedup();
-        let found = self.files.get_all(&addresses)?;
-        let body = |&address: &Address| {
-            let Ok(position) = found.binary_search_by_key(&address, |(it, _)| *it) else {
-                self.report([address]);
-                return Err(Error::Missing);
-            };
-            let sealed = self.format.decode(found[position].1.clone());
-            Ok(sealed.ok_or_else(|| self.disown(address))?.as_bytes().clone())
+        let value = |(address, payload)| {
+            let body = self.format.decode(payload).ok_or_else(|| self.disown(address))?;
+            Ok(Value { address, body })
         };
-        wanted.iter().map(body).collect()
+        self.files.get_all(&addresses)?.into_iter().map(value).collect()
+    }
+
+    /// Those of the ascending `wanted` that are here under their keys.
+    pub fn find(&self, wanted: &[ValueRef]) -> Result<Vec<Value>> {
+        let addresses = wanted.iter().map(|it| it.address).filter(|it| it.slot < Slot::LIMIT);
+        let mut found = self.get_all(addresses.collect())?;
+        found.retain(|value| is_among(value, wanted));
+        Ok(found)
     }
 
     /// Adds the ascending `wanted` to the entries that create them, as far as they are here.
@@ -219,7 +220,8 @@ impl ValueFiles {
         let mut found = found.iter().peekable();
         let absent =
             Vec::from_iter(expected.filter(|&it| found.next_if(|v| v.address == it).is_none()));
-        let result = if absent.is_empty() { Ok(()) } else { Err(Error::Missing) };
+        let result =
+            if absent.is_empty() { Ok(()) } else { Err(Error::Missing(Wanted::default())) };
         self.report(absent);
         result
     }
@@ -241,7 +243,7 @@ impl ValueFiles {
         (page.values.into_iter().filter_map(value).collect(), page.end)
     }
 
-    fn report(&self, addresses: impl IntoIterator<Item = Address>) {
+    pub fn report(&self, addresses: impl IntoIterator<Item = Address>) {
         let mut not_found = self.not_found.lock();
         let room = REPORTED_MAX - not_found.len();
         not_found.extend(addresses.into_iter().take(room));

@@ -104,6 +104,11 @@ pub const KEEPER_MESSAGES: Target = Target {
                 vec![fixture::value(0, 0)],
             ),
             Message::Fetched(Duration::ZERO, LOG_WITH_VALUES[..2].to_vec()),
+            Message::NeedValues(
+                Duration::ZERO,
+                store::created_values(&LOG_WITH_VALUES[0]).unwrap(),
+            ),
+            Message::NeededValues(Duration::ZERO, vec![fixture::value(0, 0)]),
         ];
         let seed = |script: &[Message]| {
             join(script.iter().cycle().take(STEPS - 6).chain([&submit]).cloned().map(encode))

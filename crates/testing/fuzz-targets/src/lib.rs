@@ -43,7 +43,7 @@ pub struct Target {
     pub feed: fn(&[u8]) -> bool,
 }
 
-pub const TARGETS: [Target; 24] = [
+pub const TARGETS: [Target; 25] = [
     links::FRAMES,
     links::HELLO,
     links::BADGE,
@@ -64,6 +64,7 @@ pub const TARGETS: [Target; 24] = [
     stores::BATCHES,
     stores::ENTRIES,
     stores::KEEPER_FOLDER,
+    stores::LIVE_LIST,
     stores::ROWS,
     stores::COMMANDS,
     stores::COMMANDS_WITH_VALUES,

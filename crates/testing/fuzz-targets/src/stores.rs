@@ -10,7 +10,7 @@ use etcd_proto::*;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use records::{Budget, Records, Request, Retention};
-use segments::MemoryDisk;
+use segments::{Disk, MemoryDisk};
 use store::index::MemoryIndex;
 use store::{Executor, Folder, Index, Options, Reader, StateMachine, Transaction, View, Work};
 
@@ -63,6 +63,22 @@ pub const KEEPER_FOLDER: Target = Target {
         Store::open(disk_with_log(&pieces[1..]), index, store_options())
             .and_then(Store::exercise)
             .is_ok()
+    },
+};
+
+/// The input is the one part of the saved list of live values, without its length and checksum.
+pub const LIVE_LIST: Target = Target {
+    name: "live-list",
+    seeds: || {
+        let file = Store::with_a_saved_list().disk.open("live-list").unwrap();
+        let length = u32::from_le_bytes(file.read_at(0, 4).unwrap().try_into().unwrap());
+        vec![file.read_at(8, length as usize).unwrap()]
+    },
+    feed: |input| {
+        let Store { disk, index, options, .. } = Store::with_a_saved_list();
+        let [length, check] = [input.len() as u32, crc32fast::hash(input)].map(u32::to_le_bytes);
+        disk.edit("live-list", |bytes| *bytes = [&length, &check, input].concat());
+        Store::open(disk, index, options).and_then(Store::exercise).is_ok()
     },
 };
 
@@ -124,6 +140,14 @@ impl Store {
     fn with_values() -> Self {
         let options = Options { separate_value_bytes: 1, ..store_options() };
         Self::open(Arc::default(), Arc::default(), options).unwrap()
+    }
+
+    fn with_a_saved_list() -> Self {
+        let Self { disk, index, options, .. } = Self::with_values().after(script());
+        let mut store =
+            Self::open(disk, index, Options { unsaved_header_bytes: 0, ..options }).unwrap();
+        store.parts.settle().unwrap();
+        store
     }
 
     fn used() -> Self {

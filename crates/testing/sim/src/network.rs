@@ -204,7 +204,7 @@ impl Context {
             self.network.asked_bytes_max = self.network.asked_bytes_max.max(bytes);
         }
         let refilled = match &packet {
-            Packet::Message(_, to, Message::Values(..)) => Some(to),
+            Packet::Message(_, to, Message::Values(..) | Message::NeededValues(..)) => Some(to),
             // One alone may be the answer to a challenge.
             Packet::Reply(_, to, Reply::Fragments(_, it)) if it.fragments.len() > 1 => Some(to),
             _ => None,
@@ -252,6 +252,7 @@ impl Packet {
                 Message::Append(_)
                     | Message::Fed { .. }
                     | Message::Values(..)
+                    | Message::NeededValues(..)
                     | Message::Fetched(..)
             )
         ));
@@ -431,6 +432,8 @@ fn describe_message(message: &Message, f: &mut fmt::Formatter<'_>) -> fmt::Resul
         Message::AskReadIndex { .. } => write!(f, "asks for a read index"),
         Message::ReadIndex(point) => write!(f, "read index {}", point.committed),
         Message::AskValues(.., addresses) => write!(f, "asks for {addresses:?}"),
+        Message::NeedValues(_, need) => write!(f, "needs {} values", need.len()),
+        Message::NeededValues(_, values) => write!(f, "{} needed values", values.len()),
         Message::Values(_, range, values) => {
             write!(f, "{} values of {}..{}", values.len(), range.start, range.end)
         }

@@ -17,7 +17,7 @@ use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::pending::{Reads, Refusals, Writes};
 use crate::progress::Progress;
-use crate::repair::{CatchUpRate, ValueFetcher, ValueServer};
+use crate::repair::{CatchUpRate, NeedFetcher, ValueFetcher, ValueServer};
 use crate::settings::Settings;
 use crate::streak::Streak;
 use crate::term::Term;
@@ -37,6 +37,7 @@ pub struct Keeper {
     pub(super) catch_up_rate: CatchUpRate,
     pub(super) subscription: Subscription,
     pub(super) value_fetcher: ValueFetcher,
+    pub(super) need_fetcher: NeedFetcher,
     pub(super) value_server: ValueServer,
     pub(super) progress: Progress,
     pub(super) election: Election,

@@ -174,8 +174,8 @@ impl Keeper {
                  neither rebuild it nor rule that out"
             ),
             None if term.is_recovering() => "the log to be rebuilt from the acceptors".into(),
-            None if self.log.reader().missing_count() > 0 => {
-                "values that it lacks, from another keeper or from the acceptors".into()
+            None if !term.lead().serving && self.log.reader().has_all_rows() && !self.log.reader().can_serve() => {
+                "room for the values that it lacks".into()
             }
             None if !term.leader().has_quorum() => format!("{} voting acceptors", quorums.accept()),
             None if !term.lead().serving => "the recovered slots to commit".into(),

@@ -107,5 +107,5 @@ fn has_reached(log: &Log, point: &ReadIndex) -> bool {
     let previous = log.committed().previous(point.committed);
     log.applied() >= point.committed
         && (previous.is_none() || previous == point.previous)
-        && log.reader().is_whole()
+        && log.reader().has_all_rows()
 }

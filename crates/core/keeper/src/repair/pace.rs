@@ -126,6 +126,11 @@ impl CatchUpRate {
 }
 
 impl Pace {
+    /// One that has saved up nothing.
+    pub fn starting_now(rate: &CatchUpRate) -> Self {
+        Self { spent: rate.allowance(), spent_steadily: 0 }
+    }
+
     /// Ask only if there is something to send, since a refusal makes the rate grow.
     pub fn permits(&self, rate: &CatchUpRate) -> bool {
         if self.spent_steadily >= rate.steady_bytes + rate.quick_bytes {

@@ -115,6 +115,11 @@ impl<K: Kind> Pull<K> {
         self.pages.is_empty()
     }
 
+    /// Whether it is idle, and no source owes an answer.
+    pub fn is_settled(&self) -> bool {
+        self.is_idle() && self.sources.values().all(|it| it.open.is_empty())
+    }
+
     /// The sizes of its pages together.
     pub fn bytes(&self) -> usize {
         self.pages.iter().map(|it| it.bytes).sum()
@@ -213,6 +218,19 @@ impl<K: Kind> Pull<K> {
     pub fn take_values(&mut self) -> Vec<Value> {
         let done = std::iter::from_fn(|| self.pages.pop_front_if(|it| it.stage == Stage::Done));
         done.flat_map(|it| it.values).collect()
+    }
+
+    /// Drops every page that is done, wherever it is. Returns their addresses, found or not.
+    pub fn take_done(&mut self) -> impl Iterator<Item = Address> + use<K> {
+        let mut addresses = Vec::new();
+        self.pages.retain(|page| {
+            if page.stage == Stage::Done {
+                addresses.extend(page.wanted.iter().map(K::address));
+                addresses.extend(page.values.iter().map(|it| it.address));
+            }
+            page.stage != Stage::Done
+        });
+        addresses.into_iter()
     }
 
     /// Another machine is `node` now.

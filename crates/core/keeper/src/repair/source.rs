@@ -65,9 +65,10 @@ impl Source {
     }
 
     pub fn has_room(&self, requests_max: usize) -> bool {
-        self.open.is_empty()
-            || self.open.len() < requests_max
-                && self.owed_bytes() + self.page_bytes() <= self.window_bytes
+        let owed_bytes = self.owed_bytes();
+        self.open.len() < requests_max
+            && (owed_bytes < PAGE_BYTES_MIN / 2
+                || owed_bytes + self.page_bytes() <= self.window_bytes)
     }
 
     pub fn took(&self, timing: Timing, now: Duration) -> Option<Duration> {

@@ -94,12 +94,12 @@ impl ValueFetcher {
                 || heartbeat.lead.is_some() && rate.is_yielding(),
             idle_max: Duration::MAX,
         }));
-        // Pacing protects clients, so it is off when they are waiting for this very keeper.
-        let is_awaited = peers.leader(now).is_none_or(|(leader, _)| leader == settings.id);
+        // Pacing protects clients, so it is off while nobody serves them.
+        let is_paced = peers.leader(now).is_some_and(|(_, lead)| lead.serving);
         let bytes_per_value = self.bytes_per_value.unwrap_or(VALUE_BYTES_AT_FIRST);
         let mut is_swept = false;
         let requests = self.pull.poll(&offers, &plan, |bytes| {
-            if !is_awaited && !self.pace.permits(rate) {
+            if is_paced && !self.pace.permits(rate) {
                 return None;
             }
             let count = (bytes as f64 * PAGE_FILL / bytes_per_value) as usize;

@@ -12,10 +12,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use paxos::Ballot;
-use store::{ClientId, Executor, Progress, Warmer};
+use store::{ClientId, Executor, Progress, Wanted, Warmer};
 
 use super::context::Context;
 use super::fair_queue::FairQueue;
+use super::parked_writes::ParkedWrites;
 use super::write_queue::{Queued, Stage, WriteQueue};
 use crate::job::{Lane, TermResult};
 
@@ -35,6 +36,7 @@ pub(super) struct ColdWrites {
     warmer: Arc<Warmer>,
     waiting: FairQueue,
     costly: FairQueue,
+    pub parked: ParkedWrites,
     /// By the number of the job. A job stays here until it ends, even if its writes are taken away.
     warming: BTreeMap<u64, Warming>,
     next_job: u64,
@@ -50,26 +52,46 @@ struct Warming {
 
 impl ColdWrites {
     pub fn new(executor: &Executor) -> Self {
-        let (waiting, costly, warming) = Default::default();
-        Self { warmer: Arc::new(Warmer::new(executor)), waiting, costly, warming, next_job: 0 }
+        let (waiting, costly, parked, warming) = Default::default();
+        Self {
+            warmer: Arc::new(Warmer::new(executor)),
+            waiting,
+            costly,
+            parked,
+            warming,
+            next_job: 0,
+        }
     }
 
     pub fn bytes(&self) -> usize {
         let warming = self.warming.values().map(|job| job.writes.bytes()).sum::<usize>();
-        self.waiting.bytes() + self.costly.bytes() + warming
+        self.waiting.bytes() + self.costly.bytes() + self.parked.bytes() + warming
     }
 
     pub fn bytes_of(&self, client: ClientId) -> usize {
         let warming = self.warming.values().flat_map(|job| job.writes.iter());
         let warming = warming.filter(|it| it.client_id == client).map(|it| it.write.weight());
-        self.waiting.bytes_of(client) + self.costly.bytes_of(client) + warming.sum::<usize>()
+        self.waiting.bytes_of(client)
+            + self.costly.bytes_of(client)
+            + self.parked.bytes_of(client)
+            + warming.sum::<usize>()
     }
 
-    /// Takes over the writes at the ascending `positions` of a run.
-    pub fn take_from(&mut self, run: &mut Vec<Queued>, positions: &[usize]) {
-        let mut all = 0..;
+    /// Takes over the writes at the ascending `positions` of a run. Some may be `lacking` values.
+    pub fn take_from(
+        &mut self,
+        run: &mut Vec<Queued>,
+        positions: &[usize],
+        lacking: Vec<(usize, Wanted)>,
+        now: Duration,
+    ) {
+        let (mut all, mut lacking) = (0.., lacking.into_iter().peekable());
         let is_cold = |_: &mut _| all.next().is_some_and(|it| positions.binary_search(&it).is_ok());
-        for queued in run.extract_if(.., is_cold) {
+        for (queued, &position) in run.extract_if(.., is_cold).zip(positions) {
+            if let Some((_, wanted)) = lacking.next_if(|it| it.0 == position) {
+                self.parked.push(queued, wanted, now);
+                continue;
+            }
             match queued.stage {
                 Stage::Untried => self.waiting.push(queued),
                 Stage::Warmed | Stage::Costly => self.costly.push(queued),
@@ -108,11 +130,16 @@ impl ColdWrites {
     }
 
     pub fn take_expired(&mut self, now: Duration) -> Vec<Queued> {
-        self.take(|queue| queue.take_expired(now), |queue| queue.take_expired(now))
+        let mut expired =
+            self.take(|queue| queue.take_expired(now), |queue| queue.take_expired(now));
+        expired.extend(self.parked.take_expired(now));
+        expired
     }
 
     pub fn take_all(&mut self) -> Vec<Queued> {
-        self.take(WriteQueue::take_all, FairQueue::take_all)
+        let mut all = self.take(WriteQueue::take_all, FairQueue::take_all);
+        all.extend(self.parked.take_all());
+        all
     }
 
     fn start_job(&mut self, queued: Vec<Queued>, stage: Stage, ballot: Ballot, cx: &mut Context) {

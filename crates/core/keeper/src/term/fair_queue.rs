@@ -135,6 +135,7 @@ mod tests {
                 client_id: ClientId(client),
                 deadline: Duration::ZERO,
                 stage: Stage::Untried,
+                wanted: Default::default(),
             });
         }
     }

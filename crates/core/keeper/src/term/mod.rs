@@ -10,6 +10,7 @@ mod delivery;
 mod fair_queue;
 mod gathering;
 mod leader_transfer;
+mod parked_writes;
 mod pass_limit;
 mod proposer;
 mod ration;
@@ -84,7 +85,7 @@ enum Stage {
     /// Waiting for a quorum to accept the recovered chain. Until then a later leader may still need
     /// the entries beyond it, so they stay in the log.
     Establishing,
-    /// Waiting until all that was recovered is committed and applied, and the store has its values.
+    /// Waiting until all that was recovered is committed and applied, and the store can serve.
     Settling,
     Serving {
         proposer: Box<Proposer>,
@@ -343,7 +344,7 @@ impl Term {
         }
         if matches!(self.stage, Stage::Settling)
             && cx.log.applied() == cx.log.end()
-            && cx.log.reader().is_whole()
+            && cx.log.reader().can_serve()
         {
             tracing::info!(ballot = %self.leader.ballot(), slot = %cx.log.end(), "leading");
             let proposer = Box::new(Proposer::new(cx));

@@ -139,7 +139,14 @@ impl Proposer {
             }
             if !is_hopeless && !is_full(bytes, own, cx.settings.tuning.queue_bytes) {
                 bytes += write.weight();
-                self.queue.push(Queued { from, write, client_id, deadline, stage: Stage::Untried });
+                self.queue.push(Queued {
+                    from,
+                    write,
+                    client_id,
+                    deadline,
+                    stage: Stage::Untried,
+                    wanted: Default::default(),
+                });
             } else {
                 refused.push(((from, write.request_id), Outcome::Refused(Refusal::Busy)));
             }
@@ -187,6 +194,7 @@ impl Proposer {
             // The last run may have left some.
             self.close(leader.ballot(), cx.out);
         }
+        self.queue.put_back(self.cold.parked.take_due(cx));
         let mut outcomes = self.replies.take_committed(leader.committed());
         if leader.has_quorum() {
             self.had_quorum_at = cx.now;
@@ -231,7 +239,7 @@ impl Proposer {
             self.gc_scanner.consult(&self.standing);
         }
         self.queue.charge(&writes, ran.work_done);
-        self.cold.take_from(&mut writes, &ran.passed_over);
+        self.cold.take_from(&mut writes, &ran.passed_over, ran.lacking, cx.now);
         answer_refused(&mut writes, &ran.refused, ballot, cx.out);
         self.was_productive = !batches.is_empty();
         self.requeue_after(

@@ -14,6 +14,7 @@ use std::time::Duration;
 use dealing::{Dealer, Entry, Value};
 use paxos::leader::{AcceptorView, Standing};
 use paxos::{AcceptorId, Ballot, Fragment, Inflights, Leader, Quorums, Session, Share, Slot};
+use store::Wanted;
 
 use super::context::Context;
 use super::delivery::Delivery;
@@ -58,6 +59,8 @@ struct Route {
     session: Option<Session>,
     shares: ReadAhead<Redealt>,
     fragments: ReadAhead<Redealt>,
+    /// The values of its next slots that this keeper lacks.
+    wanted: Wanted,
     is_repairing: bool,
     /// The last job found nothing to send, so the next waits until then.
     retry_at: Duration,
@@ -143,6 +146,7 @@ impl Replicator {
                 purpose,
                 slots,
                 redealt,
+                wanted,
                 bytes_read,
                 values_in_gap,
             } => {
@@ -155,7 +159,10 @@ impl Replicator {
                 }
                 let full = |bytes_max| bytes_read as f64 / bytes_max as f64;
                 match purpose {
-                    Purpose::CatchUp => route.shares.finish(slots, redealt, full(MESSAGE_BYTES)),
+                    Purpose::CatchUp => {
+                        route.wanted.add(wanted);
+                        route.shares.finish(slots, redealt, full(MESSAGE_BYTES));
+                    }
                     Purpose::Backfill => {
                         let full = full(backfill_bytes(&cx.settings.dealer));
                         route.fragments.finish(slots, redealt, full);
@@ -253,8 +260,9 @@ impl Route {
         }
         self.send_what_was_read(id, leader, cx.now);
         let Some(view) = leader.acceptor(id) else {
-            return (self.progress, self.backlog) = Default::default();
+            return (self.progress, self.backlog, self.wanted) = Default::default();
         };
+        self.wanted.forget_below(view.next.unwrap_or(view.matched));
         self.progress.observe(view.matched, leader.committed(), cx.now);
         if view.gap.is_empty() {
             self.backlog.observe(0, cx.now);
@@ -388,13 +396,14 @@ fn redeal(
     let (dealer, trim) = (cx.settings.dealer.clone(), leader.chain().start());
     let gap = gap.and_then(|gap| Some((cx.log.reader().snapshot().live()?.clone(), gap)));
     let asked = slots.clone();
-    let done = move |redealt, bytes_read| {
+    let done = move |redealt, wanted, bytes_read| {
         let values_in_gap = gap.map(|(live, gap)| live.estimate(gap) as u64);
         Ok(TermResult::Replicator(ReplicatorResult::Redealt {
             to,
             purpose,
             slots: asked,
             redealt,
+            wanted,
             bytes_read,
             values_in_gap,
         }))
@@ -402,29 +411,30 @@ fn redeal(
     if slots.start >= trim {
         let excerpt = cx.log.excerpt(slots.start, slots.end);
         return cx.run(Lane::Any, leader.ballot(), move || {
-            let entries = excerpt.load_complete(slots.end)?;
+            let (entries, lacking) = excerpt.load_complete(slots.end)?;
             let wanted = entries.iter().take_while(|it| dealer.can_deal(it));
             let shares = Vec::from_iter(wanted.map(|entry| dealer.deal_one(entry, number)));
             let redealt =
                 shares.last().map(|it| it.tag.slot + 1).zip(Some(Redealt::Shares(shares)));
-            done(redealt, entries.iter().map(weight).sum())
+            done(redealt, lacking, entries.iter().map(weight).sum())
         });
     }
     let snapshot = cx.log.reader().snapshot();
     cx.run(Lane::Any, leader.ballot(), move || {
         // An older store may not know that its values have been dealt afresh, for other holders.
         if snapshot.trim() < trim {
-            return done(None, 0);
+            return done(None, Wanted::default(), 0);
         }
         let bytes_max = backfill_bytes(&dealer);
         let (values, end) = match snapshot.live_values(slots.start..slots.end.min(trim), bytes_max)
         {
-            Err(store::Error::Missing) => return done(None, 0),
+            Err(store::Error::Missing(wanted)) => return done(None, wanted, 0),
             result => result?,
         };
         let fragments = dealer.deal_values(&values, &[number]).remove(0);
         done(
             Some((end, Redealt::Fragments(number, fragments))),
+            Wanted::default(),
             values.iter().map(Value::weight).sum(),
         )
     });

@@ -1,10 +1,13 @@
 //! The [`ValueRebuilder`] gets a leader the live values that no keeper can give it, from the
 //! acceptors' fragments. Each such value is committed, so three honest acceptors have one.
+//!
+//! A sweep brings all of them to the disk, at a pace. Beside it, an urgent pull brings those that
+//! requests wait for.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use dealing::{Dealer, RebuiltValue, ValueRef};
+use dealing::{Dealer, RebuiltValue, Value, ValueRef};
 use paxos::messages::Fragments;
 use paxos::{AcceptorId, Address, Fragment, Leader, MemberId};
 use store::{FoundValues, Reader, ValueSearch};
@@ -12,7 +15,7 @@ use store::{FoundValues, Reader, ValueSearch};
 use super::context::Context;
 use super::delivery::Delivery;
 use crate::job::{Lane, TermResult, ValueResult};
-use crate::repair::{Kind, Offer, Plan, Pull, Ripe};
+use crate::repair::{Kind, Offer, Pace, Plan, Pull, Request, Ripe, Urgent};
 use crate::status::Offence;
 
 /// In heartbeats: how long other keepers get to supply the first missing value.
@@ -24,6 +27,18 @@ const LOOKS_MAX: usize = 16_384;
 
 #[derive(Default)]
 pub(super) struct ValueRebuilder {
+    sweep: Sweep,
+    urgent: Urgent<FragmentsOfValues>,
+    urgent_deliveries: Deliveries,
+    jobs: usize,
+}
+
+/// Of one pull's last new request to each acceptor.
+#[derive(Default)]
+struct Deliveries(BTreeMap<AcceptorId, Delivery>);
+
+#[derive(Default)]
+struct Sweep {
     /// The first missing value, and when to begin a sweep if it still is that.
     first: Option<(Address, Duration)>,
     /// Where the next search of this sweep begins.
@@ -36,9 +51,8 @@ pub(super) struct ValueRebuilder {
     /// Taken from those, and not yet asked for.
     next_page: Vec<ValueRef>,
     pull: Pull<FragmentsOfValues>,
-    /// Of the last new request to each acceptor.
-    deliveries: BTreeMap<AcceptorId, Delivery>,
-    jobs: usize,
+    deliveries: Deliveries,
+    pace: Option<Pace>,
 }
 
 struct FragmentsOfValues;
@@ -47,7 +61,7 @@ impl Kind for FragmentsOfValues {
     type Node = AcceptorId;
     type Wanted = ValueRef;
     type Piece = Fragment;
-    /// A keeper's inbox takes four large replies of an acceptor, and one may be for the auditor.
+    /// For each of the two pulls. An acceptor's queue and a keeper's inbox take those and the auditor's.
     const REQUESTS_MAX: usize = 3;
     const ARE_KEEPERS: bool = false;
 
@@ -62,57 +76,137 @@ impl Kind for FragmentsOfValues {
 
 impl ValueRebuilder {
     pub fn poll(&mut self, leader: &mut Leader, cx: &mut Context) {
-        if cx.log.reader().is_whole() {
-            return *self =
-                Self { is_searching: self.is_searching, jobs: self.jobs, ..Self::default() };
-        }
-        self.search(leader, cx);
-        self.fetch(leader, cx);
+        self.fetch_urgent(leader, cx);
+        self.sweep.poll(leader, cx);
         self.rebuild(leader, cx);
-        // A write that failed would close this store, and those of the disk's other shards.
-        let (values, reader) = (self.pull.take_values(), cx.log.reader());
-        if reader.can_take_values(values.iter().map(|it| it.body.len() as u64).sum()) {
-            reader.supply(values);
-        }
     }
 
-    /// The size of the values that it rebuilds next, if it has found any.
+    /// The size of the values that its sweep rebuilds next, if it has found any.
     pub fn wanted_bytes(&self) -> u64 {
-        self.next_page.iter().map(|it| u64::from(it.len)).sum()
+        self.sweep.next_page.iter().map(|it| u64::from(it.len)).sum()
     }
 
+    /// If both pulls have asked from the same address, each may get the other's answer. It then asks again.
     pub fn handle_fragments(&mut self, from: AcceptorId, answer: Fragments, cx: &Context) {
-        let Some(ask) = self.pull.find(from, answer.range.start) else { return };
-        // An honest acceptor has looked for all of a page, and a liar must not be asked again.
-        let answer = (Address::END, answer.fragments);
-        self.pull.handle_answer((from, ask), answer, cx.settings.timing(), cx.now);
+        for pull in [&mut self.urgent.pull, &mut self.sweep.pull] {
+            if let Some(ask) = pull.find(from, answer.range.start) {
+                // An honest acceptor has looked for all of a page, and a liar must not be asked again.
+                let answer = (Address::END, answer.fragments);
+                return drop(pull.handle_answer((from, ask), answer, cx.settings.timing(), cx.now));
+            }
+        }
     }
 
     /// Another acceptor has this position now.
     pub fn forget(&mut self, id: AcceptorId) {
-        self.pull.forget(id);
+        self.urgent.pull.forget(id);
+        self.sweep.pull.forget(id);
     }
 
     pub fn finish(&mut self, result: ValueResult, leader: &Leader, cx: &mut Context) {
+        let sweep = &mut self.sweep;
         match result {
             ValueResult::Searching(search) => {
-                (self.search, self.is_searching) = (Some(search), false)
+                (sweep.search, sweep.is_searching) = (Some(search), false)
             }
             ValueResult::Found(FoundValues { values, end }) => {
-                self.is_searching = false;
+                sweep.is_searching = false;
                 // If the store has been whole since, the next sweep's values would not follow these.
-                if let Some(cursor) = &mut self.cursor {
+                if let Some(cursor) = &mut sweep.cursor {
                     *cursor = end;
-                    self.found.push_back(values.into_iter());
+                    sweep.found.push_back(values.into_iter());
                 }
             }
-            ValueResult::Rebuilt { page, values, forgers } => {
+            ValueResult::Rebuilt { is_urgent, page, values, forgers } => {
                 self.jobs -= 1;
                 let forgers =
                     forgers.into_iter().filter_map(|it| leader.membership().position_of(it));
                 forgers.for_each(|id| cx.liars.accuse(id, Offence::ForgedShare));
-                self.pull.finish(page, values);
+                match is_urgent {
+                    true => self.urgent.finish(page, values, cx.log.reader().demand()),
+                    false => sweep.pull.finish(page, values),
+                }
             }
+        }
+    }
+
+    fn fetch_urgent(&mut self, leader: &mut Leader, cx: &Context) {
+        let (demand, dealer) = (cx.log.reader().demand(), &cx.settings.dealer);
+        if self.urgent.is_idle(demand) {
+            return;
+        }
+        let offers = self.urgent_deliveries.offers(leader, cx);
+        let plan = plan(cx.settings.tuning.window_bytes, cx);
+        // An acceptor that is asked learns which values are read.
+        let is_second = cx.peers.others(cx.now).any(|(_, it)| !it.lacks_values);
+        let requests =
+            self.urgent.poll(demand, (&offers, &plan), is_second, |it| fragment_weight(it, dealer));
+        self.urgent_deliveries.send(requests, leader);
+    }
+
+    fn rebuild(&mut self, leader: &Leader, cx: &mut Context) {
+        let threshold = cx.settings.quorums.threshold();
+        for (is_urgent, pull) in [(true, &mut self.urgent.pull), (false, &mut self.sweep.pull)] {
+            while self.jobs < JOBS_MAX
+                && let Some(Ripe { page, wanted, answers }) = pull.take_ripe(threshold)
+            {
+                let holder = |id| leader.membership().holder(id).expect("each number has one").0;
+                let mut answers =
+                    Vec::from_iter(answers.into_iter().map(|(id, it)| (id, holder(id), it)));
+                answers.sort_by_key(|&(id, ..)| cx.liars.contains(id));
+                self.jobs += 1;
+                let dealer = cx.settings.dealer.clone();
+                cx.run(Lane::Any, leader.ballot(), move || {
+                    let (values, forgers) = rebuild(&dealer, &wanted, &answers);
+                    Ok(TermResult::Values(ValueResult::Rebuilt {
+                        is_urgent,
+                        page,
+                        values,
+                        forgers,
+                    }))
+                });
+            }
+        }
+    }
+}
+
+impl Deliveries {
+    fn offers(&mut self, leader: &Leader, cx: &Context) -> Vec<Offer<AcceptorId>> {
+        Vec::from_iter(cx.settings.quorums.acceptor_ids().filter_map(|node| {
+            let view = leader.acceptor(node)?;
+            // An answer that is on its way holds up all that the acceptor says after it.
+            let delivered_at = self.0.entry(node).or_default().observe(&view, cx.now);
+            let idle_max =
+                delivered_at.map_or(Duration::ZERO, |at| view.heard_at.saturating_sub(at));
+            Some(Offer {
+                node,
+                is_last_resort: cx.liars.contains(node) || !view.gap.is_empty(),
+                idle_max,
+            })
+        }))
+    }
+
+    fn send(&mut self, requests: Vec<(AcceptorId, Request, bool)>, leader: &mut Leader) {
+        for (id, request, is_new) in requests {
+            leader.fetch_fragments(id, request.addresses);
+            if is_new {
+                self.0.insert(id, Delivery::new(leader));
+            }
+        }
+    }
+}
+
+impl Sweep {
+    fn poll(&mut self, leader: &mut Leader, cx: &mut Context) {
+        if cx.log.reader().is_whole() {
+            return *self = Self { is_searching: self.is_searching, ..Self::default() };
+        }
+        self.search(leader, cx);
+        self.fetch(leader, cx);
+        // A write that failed would close this store, and those of the disk's other shards.
+        let (values, reader) = (self.pull.take_values(), cx.log.reader());
+        if reader.can_take_values(values.iter().map(|it| it.body.len() as u64).sum()) {
+            reader.supply(values);
         }
     }
 
@@ -154,56 +248,40 @@ impl ValueRebuilder {
 
     fn fetch(&mut self, leader: &mut Leader, cx: &Context) {
         let (reader, dealer) = (cx.log.reader(), &cx.settings.dealer);
-        let offers = Vec::from_iter(cx.settings.quorums.acceptor_ids().filter_map(|node| {
-            let view = leader.acceptor(node)?;
-            // An answer that is on its way holds up all that the acceptor says after it.
-            let delivered_at = self.deliveries.entry(node).or_default().observe(&view, cx.now);
-            let idle_max =
-                delivered_at.map_or(Duration::ZERO, |at| view.heard_at.saturating_sub(at));
-            Some(Offer {
-                node,
-                is_last_resort: cx.liars.contains(node) || !view.gap.is_empty(),
-                idle_max,
-            })
-        }));
-        let window_bytes = cx.settings.tuning.window_bytes;
-        let plan = Plan {
-            threshold: cx.settings.quorums.threshold(),
-            bytes_max: if reader.supplied_bytes() > window_bytes / 2 { 0 } else { window_bytes },
-            timing: cx.settings.timing(),
-            now: cx.now,
-        };
+        let (offers, window_bytes) =
+            (self.deliveries.offers(leader, cx), cx.settings.tuning.window_bytes);
+        let plan =
+            plan(if reader.supplied_bytes() > window_bytes / 2 { 0 } else { window_bytes }, cx);
+        // Pacing protects clients, so it is off when they wait for an acceptor to be backfilled.
+        let has_gap = |id| leader.acceptor(id).is_some_and(|it| !it.gap.is_empty());
+        let is_awaited =
+            !leader.has_current_quorum() && cx.settings.quorums.positions().any(has_gap);
+        let pace = self.pace.get_or_insert_with(|| Pace::starting_now(cx.catch_up_rate));
         let mut coming_bytes = self.pull.bytes() as u64 * dealer.batch_to_share_ratio();
         let requests = self.pull.poll(&offers, &plan, |bytes_max| {
-            let bytes = fill_page(&mut self.next_page, &mut self.found, bytes_max, reader, dealer);
-            coming_bytes += self.next_page.iter().map(|it| u64::from(it.len)).sum::<u64>();
-            let fits = bytes > 0 && reader.can_take_values(coming_bytes);
-            fits.then(|| (std::mem::take(&mut self.next_page), bytes))
-        });
-        for (id, request, is_new) in requests {
-            leader.fetch_fragments(id, request.addresses);
-            if is_new {
-                self.deliveries.insert(id, Delivery::new(leader));
+            if !is_awaited && !pace.permits(cx.catch_up_rate) {
+                return None;
             }
-        }
+            let bytes = fill_page(&mut self.next_page, &mut self.found, bytes_max, reader, dealer);
+            let value_bytes = self.next_page.iter().map(|it| u64::from(it.len)).sum::<u64>();
+            coming_bytes += value_bytes;
+            let fits = bytes > 0 && reader.can_take_values(coming_bytes);
+            fits.then(|| {
+                pace.spend(value_bytes as usize, cx.catch_up_rate);
+                (std::mem::take(&mut self.next_page), bytes)
+            })
+        });
+        self.deliveries.send(requests, leader);
     }
+}
 
-    fn rebuild(&mut self, leader: &Leader, cx: &mut Context) {
-        while self.jobs < JOBS_MAX
-            && let Some(Ripe { page, wanted, answers }) =
-                self.pull.take_ripe(cx.settings.quorums.threshold())
-        {
-            let holder = |id| leader.membership().holder(id).expect("each number has one").0;
-            let mut answers =
-                Vec::from_iter(answers.into_iter().map(|(id, it)| (id, holder(id), it)));
-            answers.sort_by_key(|&(id, ..)| cx.liars.contains(id));
-            self.jobs += 1;
-            let dealer = cx.settings.dealer.clone();
-            cx.run(Lane::Any, leader.ballot(), move || {
-                Ok(TermResult::Values(rebuild(&dealer, page, &wanted, &answers)))
-            });
-        }
-    }
+fn plan(bytes_max: usize, cx: &Context) -> Plan {
+    let (threshold, timing) = (cx.settings.quorums.threshold(), cx.settings.timing());
+    Plan { threshold, bytes_max, timing, now: cx.now }
+}
+
+fn fragment_weight(value: &ValueRef, dealer: &Dealer) -> usize {
+    dealer.fragment_bytes(value.len as usize) + Fragment::OVERHEAD_BYTES
 }
 
 /// Adds to `page` what was `found` and is still missing, until it has fragments of about `bytes_max`.
@@ -217,7 +295,7 @@ fn fill_page(
 ) -> usize {
     // They may have died, or come from another keeper.
     let mut is_missing = reader.missing_filter();
-    let weight = |it: &ValueRef| dealer.fragment_bytes(it.len as usize) + Fragment::OVERHEAD_BYTES;
+    let weight = |it: &ValueRef| fragment_weight(it, dealer);
     page.retain(|it| is_missing(it.address));
     let mut bytes = page.iter().map(weight).sum();
     for _ in 0..LOOKS_MAX {
@@ -234,12 +312,12 @@ fn fill_page(
     bytes
 }
 
+/// Also returns those who sent forged fragments.
 fn rebuild(
     dealer: &Dealer,
-    page: Address,
     wanted: &[ValueRef],
     answers: &[(AcceptorId, MemberId, Vec<Fragment>)],
-) -> ValueResult {
+) -> (Vec<Value>, Vec<MemberId>) {
     let sources = Vec::from_iter(answers.iter().map(|(id, _, fragments)| (*id, &fragments[..])));
     let (mut values, mut forgers) = (Vec::new(), Vec::new());
     for RebuiltValue { value, forged } in
@@ -252,5 +330,5 @@ fn rebuild(
         let members = Vec::from_iter(members.map(|&(_, member, _)| member));
         forgers.extend(members);
     }
-    ValueResult::Rebuilt { page, values, forgers }
+    (values, forgers)
 }

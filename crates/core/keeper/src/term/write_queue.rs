@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use paxos::KeeperId;
-use store::{ClientId, CommandId};
+use store::{ClientId, CommandId, Wanted};
 
 use crate::messages::{RequestId, Write};
 
@@ -25,6 +25,8 @@ pub(super) struct Queued {
     pub client_id: ClientId,
     pub deadline: Duration,
     pub stage: Stage,
+    /// The missing values that it reads.
+    pub wanted: Wanted,
 }
 
 #[derive(Clone, Copy, PartialEq)]

@@ -25,6 +25,7 @@ use super::tail::{Lull, Tail};
 use super::{SPANS_SHARDS, cancelled};
 use crate::answer::{LONG_READ, LONG_REMOTE_READ, Outcome, SHORT_READ, SMALL_READ};
 use crate::answer::{ReadGuard, is_cold, is_over_budget, sorted_out};
+use crate::fetching::has_fetched;
 use crate::pool::{Grant, Pool};
 use crate::quota::ConnectionQuota;
 use crate::remote::Question;
@@ -288,6 +289,23 @@ impl Local<'_> {
         threads: &Pool,
         room: &mut Vec<Grant>,
     ) -> Outcome<Bytes> {
+        let mut fetches = Default::default();
+        loop {
+            match self.try_page(watch, page_bytes, budget, threads, room).await {
+                Err(error) if has_fetched(&self.keeper, &mut fetches, &error).await => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn try_page(
+        &self,
+        watch: &WatchCreateRequest,
+        page_bytes: usize,
+        budget: Budget,
+        threads: &Pool,
+        room: &mut Vec<Grant>,
+    ) -> Outcome<Bytes> {
         let tail = self.tail().await?;
         // As with reads, a few recent events take less time than waking another thread does.
         if let (snapshot, Some(recent)) = &tail.since(watch.start_revision)? {
@@ -304,7 +322,9 @@ impl Local<'_> {
         let make = move || {
             let page = tail.since(watch.start_revision).map(|(snapshot, recent)| {
                 let view = Metered { view: &snapshot, meter: &Meter::new(usize::MAX, progress) };
-                records::watch::page(&view, recent.as_ref(), &watch, page_bytes, budget)
+                view.meter.gathering(|| {
+                    records::watch::page(&view, recent.as_ref(), &watch, page_bytes, budget)
+                })
             });
             (page, taken)
         };

@@ -52,7 +52,7 @@ impl Run {
             run.changes.push(Change::new(
                 stamp,
                 Version::from_head(head)?,
-                Some(value.ok_or(Error::Missing)?),
+                Some(value.ok_or(Error::Missing(Default::default()))?),
             ));
         }
         Ok((run.last > revision).then_some(run))

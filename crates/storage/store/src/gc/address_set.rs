@@ -98,6 +98,12 @@ impl<T: Copy + Default> AddressSet<T> {
         addresses.skip_while(move |&address| address < from)
     }
 
+    pub fn noted_from(&self, from: Address) -> impl Iterator<Item = (Address, T)> {
+        let first = self.blocks.get_prev(&from).map_or(from, |(&first, _)| first);
+        let noted = self.blocks.range(first..).flat_map(|(_, block)| block.iter());
+        noted.skip_while(move |it| it.0 < from)
+    }
+
     /// Goes over all blocks. No address is much less likely than another.
     pub fn choose(&self, rng: &mut impl Rng) -> Option<Address> {
         self.blocks.values().choose(rng)?.addresses.iter().choose(rng)

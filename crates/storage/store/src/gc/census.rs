@@ -17,9 +17,10 @@ use crate::row::{Body, Footprint};
 use crate::totals::Totals;
 use crate::{Error, Result, Row, Snapshot, View, batch};
 
-/// A changed row takes two lookups, which cost as much as scanning this many rows. So at least so many
-/// are scanned for each, and however fast clients write, the census takes at most twice as long.
-const ROWS_PER_CHANGE: usize = 16;
+/// So many rows are scanned for each that has changed, so that it ends however fast clients write.
+/// A round must take less time than clients took to make its changes, or the next is longer and keeps
+/// its snapshot for longer. So this is small, and a step takes many changes.
+const ROWS_PER_CHANGE: usize = 2;
 const HEADER_BYTES_AT_ONCE: usize = 4 << 20;
 
 /// Adding to a block of the set costs the same for one address as for many, and rows come in no order

@@ -1,9 +1,14 @@
 //! The count after an opening, while rows change on both sides of it.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
 use paxos::Address;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use store::Options;
+use segments::MemoryDisk;
+use store::{Folder, Options};
 
 use crate::rig::{Rig, in_memory};
 use crate::script::{delete, put};
@@ -53,4 +58,66 @@ fn a_census_keeps_no_old_snapshot_and_counts_what_changed_behind_it() {
         }
         assert!(live.iter_from(Address::default()).eq(expected));
     }
+}
+
+/// A leader, and the folder of a standby that has saved its list and has applied more since.
+fn with_a_saved_list(seed: u64) -> (Rig, Folder, Arc<MemoryDisk>) {
+    let options = Options { census_step_rows: 16, unsaved_header_bytes: 20_000, ..scaled() };
+    let (mut leader, (folder, disk, _)) =
+        (Rig::new(in_memory(&options).0, options.clone()), in_memory(&options));
+    let (mut standby, mut rng) = (folder.open().unwrap(), StdRng::seed_from_u64(seed));
+    (0..seed).for_each(|_| leader.change_leader());
+    for round in 0..70 {
+        let step = |it| match rng.random_range(0..5) {
+            0 => delete((round * 25 + it) % 1000),
+            _ => put((round * 25 + it) % 1000, 1024),
+        };
+        leader.write((0..25).map(step).collect());
+        crate::values::follow(&mut standby, &leader);
+        standby.maintainer.tick(Duration::from_secs(1));
+        standby.settle().unwrap();
+    }
+    (leader, folder, disk)
+}
+
+/// Checks the first list that a new opening gives, and the last. Returns the steps that the first took.
+fn steps_to_a_true_list(leader: &Rig, folder: &Folder) -> usize {
+    let (mut store, mut steps) = (folder.open().unwrap(), 0);
+    while store.reader.snapshot().live().is_none() {
+        store.maintainer.work().unwrap();
+        steps += 1;
+    }
+    let rows = BTreeMap::from_iter(leader.log.iter().flat_map(|it| store::references(it).unwrap()));
+    let expected = BTreeSet::from_iter(rows.into_values().flatten().map(|it| it.address));
+    for _ in 0..2 {
+        let live = store.reader.snapshot().live().unwrap().clone();
+        assert!(live.iter_from(Address::default()).eq(expected.iter().copied()));
+        // Only values that match the listed fingerprints are returned.
+        let (values, _) =
+            store.reader.values(&Vec::from_iter(expected.clone()), usize::MAX).unwrap();
+        assert_eq!(values.len(), expected.len());
+        store.settle().unwrap();
+    }
+    steps
+}
+
+#[test]
+fn a_saved_list_and_the_headers_after_it_give_the_live_values_before_any_census() {
+    for seed in 0..4 {
+        let (leader, folder, _) = with_a_saved_list(seed);
+        assert!(steps_to_a_true_list(&leader, &folder) <= 2);
+    }
+}
+
+#[test]
+fn a_saved_list_that_is_damaged_or_of_another_log_is_ignored() {
+    let (leader, folder, disk) = with_a_saved_list(0);
+    for at in [0, 5, 12, 40, 300, 2000] {
+        disk.edit("live-list", |bytes| bytes[at] ^= 2);
+        assert!(steps_to_a_true_list(&leader, &folder) > 40, "byte {at}");
+    }
+    let mut another = Vec::new();
+    with_a_saved_list(1).2.edit("live-list", |bytes| another = bytes.to_vec());
+    disk.edit("live-list", |bytes| *bytes = another);
+    assert!(steps_to_a_true_list(&leader, &folder) > 40);
 }

@@ -236,6 +236,8 @@ fn with_a_segment_of(other: Options, other_changes_leader_first: bool) -> Rig {
     let [(mut rig, disk), (_, others)] =
         [('a', small(), false), ('b', other, other_changes_leader_first)].map(|it| {
             let (letter, options, changes_leader) = it;
+            // With a saved list, the opening itself would read these headers.
+            let options = Options { unsaved_header_bytes: u64::MAX, ..options };
             let (folder, disk, _) = in_memory(&options);
             let mut rig = Rig::new(folder, options);
             if changes_leader {
@@ -299,6 +301,8 @@ fn the_scrub_comes_round_however_often_the_store_is_opened() {
         let options = Options {
             separate_value_bytes,
             checkpoint_bytes: 1,
+            // So that only the scrub reads old headers.
+            unsaved_header_bytes: u64::MAX,
             scrub_pace: config::Pace::fixed((1 << 20) / 60 + 1),
             ..options(1 << 20, 100_000)
         };

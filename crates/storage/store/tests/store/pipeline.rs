@@ -19,7 +19,7 @@ impl StateMachine for Timekeeper {
     fn execute(&self, command: Bytes, tx: &mut Transaction) -> Result<Bytes> {
         tx.put(b"half done", b"", Bytes::new());
         if command.is_empty() {
-            return Err(Error::Missing);
+            return Err(Error::Trimmed);
         }
         Ok(encode(&(tx.now(), tx.since_last_run())))
     }
@@ -86,5 +86,5 @@ fn an_overtaken_run_neither_turns_the_clock_back_nor_counts_time_twice() {
 fn no_run_follows_one_that_failed() {
     let (rig, mut pipeline) = start(Timekeeper);
     let jobs = ["", "time"].map(|it| pipeline.job(rig.work(vec![it.into()]), u64::MAX));
-    assert_eq!(jobs.map(|job| matches!(job.run(), Err(Error::Missing))), [true; 2]);
+    assert_eq!(jobs.map(|job| matches!(job.run(), Err(Error::Trimmed))), [true; 2]);
 }

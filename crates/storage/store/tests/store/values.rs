@@ -113,7 +113,7 @@ fn a_store_that_starts_over_keeps_its_values_and_lacks_only_what_it_missed() {
     }
     let mut standby = folder.start_over(leader.reader.chain().start()).unwrap();
     follow(&mut standby, &leader);
-    assert!(matches!(contents(&standby.reader.snapshot()), Err(Error::Missing)));
+    assert!(matches!(contents(&standby.reader.snapshot()), Err(Error::Missing(_))));
     // It must not forget what it lacks.
     let mut standby = folder.open().unwrap();
     assert!(!standby.reader.is_whole());
@@ -388,7 +388,7 @@ fn a_value_that_lost_is_not_taken_for_damage() {
     store.applier.apply(vec![Entry { values: Arc::default(), ..won.clone() }]).unwrap();
     assert!(store.reader.entries(Slot(0), 1 << 20).unwrap()[0].values.is_empty());
     assert!(store.reader.values(&[won.values[0].address], 1 << 20).unwrap().0.is_empty());
-    assert!(matches!(contents(&store.reader.snapshot()), Err(Error::Missing)));
+    assert!(matches!(contents(&store.reader.snapshot()), Err(Error::Missing(_))));
     store.settle().unwrap();
     assert_eq!(mend(&mut store, &leader), 1);
 }

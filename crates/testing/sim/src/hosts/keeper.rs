@@ -14,7 +14,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use segments::{Disk, MemoryDisk};
 use store::index::MemoryIndex;
-use store::{Folder, Reader, Snapshot, Store};
+use store::{Folder, Reader, Snapshot, Store, Wanted};
 
 use super::{Machine, choose_backup, delete_file, shelve};
 use crate::context::{Context, Event, KeeperTask, Node, acceptor_machine, keeper_machine};
@@ -64,6 +64,15 @@ struct Process {
     is_serving: bool,
     last_request_id: RequestId,
     waiting: BTreeMap<RequestId, Waiting>,
+    /// Reads that are confirmed, and wait for values.
+    fetching: Vec<Fetching>,
+}
+
+struct Fetching {
+    read: Waiting,
+    /// What each try has lacked.
+    wanted: Vec<Wanted>,
+    retry_at: Duration,
 }
 
 struct Waiting {
@@ -315,7 +324,7 @@ impl KeeperHost {
 
     /// A read may meet damage, if there is any to meet.
     pub fn excuse(&self, error: &store::Error) {
-        let is_explained = self.has_harmed_values && matches!(error, store::Error::Missing);
+        let is_explained = self.has_harmed_values && matches!(error, store::Error::Missing(_));
         assert!(self.harmed || is_explained, "P1: a sound store cannot be read: {error}");
     }
 
@@ -364,6 +373,7 @@ impl KeeperHost {
             is_serving: false,
             last_request_id: RequestId(cx.dice.random::<u64>() >> 1),
             waiting: BTreeMap::new(),
+            fetching: Vec::new(),
         });
         self.poll_by(cx.now, cx);
     }
@@ -465,12 +475,9 @@ impl KeeperHost {
                 }
                 Output::MayRead(request_id, result) => {
                     let waiting = process.waiting.remove(&request_id).expect("one answer each");
-                    self.note_answer(result.is_ok(), cx.now - waiting.called_at);
-                    if result.is_ok() {
-                        match cx.oracle.history.end_read(waiting.call, &process.reader.snapshot()) {
-                            Ok(()) => self.served[1] = self.served[1].max(waiting.called_at),
-                            Err(error) => self.excuse(&error),
-                        }
+                    match result {
+                        Ok(()) => self.try_read(waiting, Vec::new(), &mut process, cx),
+                        Err(_) => self.note_answer(false, Duration::ZERO),
                     }
                 }
                 Output::StartOver(slot) => {
@@ -478,11 +485,22 @@ impl KeeperHost {
                     (process.reader, process.jobs, process.ballot) =
                         (store.reader.clone(), 0, None);
                     process.waiting.retain(|_, waiting| matches!(waiting.call, Call::Write(_)));
+                    process.fetching.clear();
                     process.keeper.start_over(store, now);
                     self.process = Some(Process { poll_at: Duration::MAX, ..process });
                     return self.poll_by(cx.now, cx);
                 }
                 Output::Stop(error) => return self.machine.fail(error, cx),
+            }
+        }
+        let is_due = |it: &mut Fetching| {
+            cx.now >= it.retry_at || it.wanted.last().is_some_and(Wanted::is_here)
+        };
+        for Fetching { read, wanted, .. } in Vec::from_iter(process.fetching.extract_if(.., is_due))
+        {
+            match read.deadline > Some(now) {
+                true => self.try_read(read, wanted, &mut process, cx),
+                false => self.note_answer(false, Duration::ZERO),
             }
         }
         let oldest = process.waiting.values().next().and_then(|waiting| waiting.deadline);
@@ -494,6 +512,36 @@ impl KeeperHost {
         let wake_at = self.machine.clock.when(process.keeper.wake_at());
         self.process = Some(Process { poll_at: Duration::MAX, ..process });
         self.poll_by(wake_at, cx);
+    }
+
+    /// As the server does, a read that lacks values is tried again on a later snapshot.
+    fn try_read(
+        &mut self,
+        read: Waiting,
+        mut wanted: Vec<Wanted>,
+        process: &mut Process,
+        cx: &mut Context,
+    ) {
+        match cx.oracle.history.end_read(read.call, &process.reader.snapshot()) {
+            Ok(()) => self.served[1] = self.served[1].max(read.called_at),
+            Err(error) => {
+                self.excuse_unless_lacking(&error, &process.reader);
+                if let store::Error::Missing(more) = error {
+                    tracing::info!("a read waited for a value");
+                    wanted.push(more);
+                    let retry_at = cx.now + cx.scenario.timeout() * 2 / 7;
+                    return process.fetching.push(Fetching { read, wanted, retry_at });
+                }
+            }
+        }
+        self.note_answer(true, cx.now - read.called_at);
+    }
+
+    /// A store that says it is not whole needs no excuse for a missing value.
+    fn excuse_unless_lacking(&self, error: &store::Error, reader: &Reader) {
+        if reader.is_whole() || !matches!(error, store::Error::Missing(_)) {
+            self.excuse(error);
+        }
     }
 
     /// Passes on what the configuration in the store wants.
@@ -595,7 +643,7 @@ impl KeeperHost {
             && !was_serving
             && let Err(error) = cx.oracle.history.check_state(&process.reader.snapshot())
         {
-            self.excuse(&error);
+            self.excuse_unless_lacking(&error, &process.reader);
         }
         let is_bounded = status.state != State::Leader || status.in_flight <= slots_max(cx);
         assert!(is_bounded, "bounds: {} slots are in flight", status.in_flight);

@@ -428,6 +428,7 @@ impl Story {
         let node = Node::Keeper(keeper);
         self.world.kill(node);
         self.world.cx.scenario.store.census_step_rows = 1;
+        self.world.cx.scenario.store.unsaved_header_bytes = u64::MAX;
         self.world.machine(node).0.slow_disk.lane = Some((Lane::Maintainer, 40 * MS));
         self.world.start(node);
     }

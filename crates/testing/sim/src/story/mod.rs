@@ -27,6 +27,8 @@ mod resending;
 #[cfg(test)]
 mod scripts;
 #[cfg(test)]
+mod serve_first;
+#[cfg(test)]
 mod slow_machines;
 #[cfg(test)]
 mod slow_refills;

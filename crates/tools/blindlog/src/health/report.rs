@@ -113,7 +113,9 @@ impl Report {
 impl NodeReport {
     fn of(overview: &Overview, answer: &Answer) -> Self {
         let places = Vec::from_iter(overview.places_of(&answer.node));
-        let behind = places.iter().filter(|(_, seen)| seen.state == State::CatchingUp);
+        let behind = places
+            .iter()
+            .filter(|(_, seen)| matches!(seen.state, State::CatchingUp | State::Leader));
         let progress = Progress::of(behind.copied());
         let log_bytes = places.iter().filter_map(|(_, seen)| {
             let log_bytes = seen.keeper.as_ref().map(|status| status.disk_bytes);
@@ -199,7 +201,7 @@ impl Progress {
     pub fn of<'a>(places: impl IntoIterator<Item = Place<'a>>) -> Option<Self> {
         let lags = places.into_iter().filter(|&place| !is_cut_off(place));
         let lags = Vec::from_iter(lags.filter_map(|place @ (survey, seen)| {
-            // A keeper that no other can supply fetches values before it leads.
+            // A keeper fetches values even while none leads.
             let own = seen.keeper.as_ref().filter(|status| status.lag.values > 0);
             let leader = survey.leader().map(|(_, leader)| leader).or(own)?;
             Some((lag(place)?, leader.committed - leader.trim))
@@ -305,7 +307,10 @@ fn is_cut_off((survey, seen): Place) -> bool {
 
 fn lag((survey, seen): Place) -> Option<Lag> {
     match seen.state {
-        State::Down | State::Leader => None,
+        State::Down => None,
+        // It serves while it is refilled.
+        State::Leader => (seen.keeper.as_ref().map(|status| Lag { slots: 0, ..status.lag }))
+            .filter(|lag| lag.values > 0 || lag.is_uncounted),
         _ => (survey.leaders_view(seen.node).map(|view| view.lag))
             .or(seen.keeper.as_ref().map(|status| status.lag)),
     }

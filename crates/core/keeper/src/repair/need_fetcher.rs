@@ -1,0 +1,79 @@
+//! The [`NeedFetcher`] asks the other keepers for the values that requests here wait for. The leader
+//! gets what it lacks itself from the acceptors, so a standby can have any committed value.
+
+use std::time::Duration;
+
+use dealing::{Value, ValueRef};
+use paxos::leader::Timing;
+use paxos::{Address, KeeperId};
+use store::Demand;
+
+use super::pull::{Kind, Offer, Plan, Ripe};
+use super::urgent::Urgent;
+use crate::messages::{Ask, Message};
+use crate::outbox::Outbox;
+use crate::peers::Peers;
+use crate::settings::Settings;
+
+#[derive(Default)]
+pub(crate) struct NeedFetcher(Urgent<NeededValues>);
+
+struct NeededValues;
+
+impl Kind for NeededValues {
+    type Node = KeeperId;
+    type Wanted = ValueRef;
+    type Piece = Value;
+    const REQUESTS_MAX: usize = 16;
+    const ARE_KEEPERS: bool = true;
+
+    fn address(wanted: &ValueRef) -> Address {
+        wanted.address
+    }
+
+    fn weight(piece: &Value) -> usize {
+        piece.body.len()
+    }
+}
+
+impl NeedFetcher {
+    pub fn poll(
+        &mut self,
+        demand: &Demand,
+        peers: &Peers,
+        settings: &Settings,
+        now: Duration,
+        out: &mut Outbox,
+    ) {
+        if self.0.is_idle(demand) {
+            return;
+        }
+        let (bytes_max, timing) = (settings.tuning.window_bytes, settings.timing());
+        let plan = Plan { threshold: 1, bytes_max, timing, now };
+        let offers = Vec::from_iter(peers.others(now).map(|(node, heartbeat)| Offer {
+            node,
+            is_last_resort: heartbeat.lacks_values && heartbeat.lead.is_none(),
+            idle_max: Duration::MAX,
+        }));
+        let weight = |it: &ValueRef| it.len.max(1) as usize;
+        for (to, request, _) in self.0.poll(demand, (&offers, &plan), false, weight) {
+            out.send(to, Message::NeedValues(request.ask, self.0.references(&request)));
+        }
+    }
+
+    pub fn handle_values(
+        &mut self,
+        request: (KeeperId, Ask),
+        values: Vec<Value>,
+        demand: &Demand,
+        timing: Timing,
+        now: Duration,
+    ) {
+        demand.deliver(&self.0.pull.handle_answer(request, (Address::END, values), timing, now));
+        while let Some(Ripe { page, answers, .. }) = self.0.pull.take_ripe(1) {
+            let mut values = Vec::from_iter(answers.into_iter().flat_map(|(_, values)| values));
+            values.sort_by_key(|it| it.address);
+            self.0.finish(page, values, demand);
+        }
+    }
+}

@@ -1,0 +1,221 @@
+//! The [`Demand`] lists the values that requests need and the store lacks.
+//!
+//! A read that meets such values fails with [`Error::Missing`](crate::Error::Missing), which carries
+//! a [`Wanted`]. For as long as that lives the keeper fetches the values, and once they have come
+//! they stay in memory. So the next try finds them, and a request that ends leaves nothing behind.
+//!
+//! They are not written from here, since each that came out of turn would begin a file of its own.
+//! The refill brings them again. See `journal/serve-first.md`.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::fmt;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+use dealing::{Sealed, Value, ValueRef};
+use parking_lot::Mutex;
+use paxos::{Address, Slot};
+
+/// Twice the largest response. Values beyond this are not fetched until other requests have ended.
+const BYTES_MAX: u64 = 512 << 20;
+/// What a value takes here besides its bytes.
+const WANT_BYTES: u64 = 256;
+
+#[derive(Clone, Default)]
+pub struct Demand(Arc<Mutex<Wants>>);
+
+/// Has some values fetched, and keeps them in memory. One that has died may never come, so whoever
+/// waits for them must also try again now and then, on a newer snapshot.
+#[derive(Clone, Default)]
+pub struct Wanted(BTreeMap<Address, Arc<Hold>>);
+
+#[derive(Default)]
+struct Wants {
+    by_address: BTreeMap<Address, Want>,
+    /// Those that have not come, by their serial numbers.
+    awaited: BTreeMap<u64, Address>,
+    next_serial: u64,
+    bytes: u64,
+}
+
+struct Want {
+    value: ValueRef,
+    /// That of its first hold.
+    serial: u64,
+    body: Option<Sealed>,
+    holds: Vec<(u64, Option<Waker>)>,
+}
+
+struct Hold {
+    demand: Demand,
+    address: Address,
+    serial: u64,
+}
+
+impl Demand {
+    /// `values` must be committed.
+    pub fn want(&self, values: impl IntoIterator<Item = ValueRef>) -> Wanted {
+        let holds = values.into_iter().filter_map(|value| self.hold(value));
+        Wanted(holds.map(|hold| (hold.address, Arc::new(hold))).collect())
+    }
+
+    pub fn is_met(&self) -> bool {
+        self.0.lock().awaited.is_empty()
+    }
+
+    /// Whatever is first wanted from now on gets this number or a higher one.
+    pub fn next_serial(&self) -> u64 {
+        self.0.lock().next_serial
+    }
+
+    /// The first value from this serial number on that has not come, and its own number.
+    pub fn awaited_from(&self, serial: u64) -> Option<(u64, ValueRef)> {
+        let wants = self.0.lock();
+        let (&serial, address) = wants.awaited.range(serial..).next()?;
+        Some((serial, wants.by_address[address].value.clone()))
+    }
+
+    /// Takes those of `values` that are awaited, and sealed under the keys that their rows have.
+    pub fn deliver(&self, values: &[Value]) {
+        let mut wakers = Vec::new();
+        for Value { address, body } in values {
+            let wants = &mut *self.0.lock();
+            let Some(want) = wants.by_address.get_mut(address) else { continue };
+            let is_its = body.fingerprint() == Some(want.value.key.fingerprint())
+                && body.len() == want.value.len as usize;
+            if is_its && wants.awaited.remove(&want.serial).is_some() {
+                want.body = Some(body.clone());
+                wakers.extend(want.holds.iter_mut().filter_map(|(_, waker)| waker.take()));
+            }
+        }
+        wakers.into_iter().for_each(Waker::wake);
+    }
+
+    pub(crate) fn get(&self, address: Address) -> Option<Value> {
+        let body = self.0.lock().by_address.get(&address)?.body.clone()?;
+        Some(Value { address, body })
+    }
+
+    fn hold(&self, value: ValueRef) -> Option<Hold> {
+        let wants = &mut *self.0.lock();
+        let (address, serial) = (value.address, wants.next_serial);
+        let want = match wants.by_address.entry(address) {
+            Entry::Occupied(want) => want.into_mut(),
+            Entry::Vacant(_) if wants.bytes + cost(&value) > BYTES_MAX => return None,
+            Entry::Vacant(place) => {
+                wants.bytes += cost(&value);
+                wants.awaited.insert(serial, address);
+                place.insert(Want { value, serial, body: None, holds: Vec::with_capacity(1) })
+            }
+        };
+        want.holds.push((serial, None));
+        wants.next_serial += 1;
+        Some(Hold { demand: self.clone(), address, serial })
+    }
+}
+
+impl Wanted {
+    pub fn add(&mut self, more: Self) {
+        self.0.extend(more.0);
+    }
+
+    pub fn forget_below(&mut self, slot: Slot) {
+        while self.0.first_key_value().is_some_and(|(address, _)| address.slot < slot) {
+            self.0.pop_first();
+        }
+    }
+
+    /// Whether all have come. Never if it is empty: nothing is then being fetched for its request.
+    pub fn is_here(&self) -> bool {
+        !self.0.is_empty() && self.0.values().rev().all(|it| it.demand.get(it.address).is_some())
+    }
+
+    /// Ready once it [is here](Self::is_here).
+    pub fn poll(&self, cx: &Context) -> Poll<()> {
+        // The last come last, so it is seldom woken in vain.
+        for hold in self.0.values().rev() {
+            let mut wants = hold.demand.0.lock();
+            let want = wants.by_address.get_mut(&hold.address).expect("it is held");
+            if want.body.is_none() {
+                let position = want.position_of(hold);
+                want.holds[position].1 = Some(cx.waker().clone());
+                return Poll::Pending;
+            }
+        }
+        if self.0.is_empty() { Poll::Pending } else { Poll::Ready(()) }
+    }
+
+    /// Those that have come, ascending.
+    pub fn values(&self) -> impl Iterator<Item = Value> {
+        self.0.values().filter_map(|hold| hold.demand.get(hold.address))
+    }
+}
+
+impl Want {
+    fn position_of(&self, hold: &Hold) -> usize {
+        self.holds.binary_search_by_key(&hold.serial, |it| it.0).expect("it is held")
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        let wants = &mut *self.demand.0.lock();
+        let want = wants.by_address.get_mut(&self.address).expect("it is held");
+        want.holds.remove(want.position_of(self));
+        if want.holds.is_empty() {
+            wants.bytes -= cost(&want.value);
+            wants.awaited.remove(&want.serial);
+            wants.by_address.remove(&self.address);
+        }
+    }
+}
+
+impl fmt::Debug for Wanted {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} values", self.0.len())
+    }
+}
+
+fn cost(value: &ValueRef) -> u64 {
+    WANT_BYTES + u64::from(value.len)
+}
+
+#[cfg(test)]
+mod tests {
+    use dealing::{Sealer, ValueKey};
+
+    use super::*;
+
+    fn value(index: u32, key: u8) -> (ValueRef, Value) {
+        let (address, key) = (Address { slot: Slot(1), index }, ValueKey::from_bytes(&[key; 32]));
+        let body = Sealer::default().seal(&key, b"record");
+        (ValueRef { address, key, len: 6 }, Value { address, body })
+    }
+
+    #[test]
+    fn a_value_is_awaited_and_kept_only_while_some_request_holds_it() {
+        let (demand, (reference, right)) = (Demand::default(), value(0, 1));
+        let [first, second] = [(); 2].map(|()| demand.want([reference.clone()]));
+        drop(first);
+        demand.deliver(&[value(0, 2).1]);
+        assert!(!demand.is_met() && !second.is_here(), "it took another dealing's value");
+        demand.deliver(std::slice::from_ref(&right));
+        assert!(demand.is_met() && second.values().all(|it| it.body == right.body));
+        assert!(second.is_here());
+        drop(second);
+        assert!(demand.get(right.address).is_none());
+        drop(demand.want([reference]));
+        assert!(demand.is_met());
+    }
+
+    #[test]
+    fn what_does_not_fit_in_memory_waits_until_another_request_ends() {
+        let demand = Demand::default();
+        let large = |index| ValueRef { len: BYTES_MAX as u32 / 2, ..value(index, 1).0 };
+        let first = demand.want([large(0)]);
+        assert!(demand.want([large(1)]).0.is_empty());
+        drop(first);
+        assert_eq!(demand.want([large(1)]).0.len(), 1);
+    }
+}

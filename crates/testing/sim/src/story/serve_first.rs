@@ -1,0 +1,152 @@
+//! Scripts of keepers that serve while they lack values. See `journal/serve-first.md`.
+
+use std::time::Duration;
+
+use config::Tuning;
+use keeper::Lane;
+use paxos::KeeperId;
+
+use super::Story;
+use super::scripts::{MS, acceptor, calm};
+use super::value_scripts::value_files;
+use crate::context::Node;
+use crate::oracle::Operation;
+
+const ARCHIVED: u8 = 120;
+const KEEPERS: [KeeperId; 3] = [KeeperId(0), KeeperId(1), KeeperId(2)];
+
+/// A read is of all records, so each standby needs every value that the leader must rebuild.
+#[test]
+fn with_both_sites_lost_every_keeper_serves_before_any_has_begun_its_refill() {
+    let mut story = with_an_archive();
+    story.trim();
+    story.crash_for_good(&[1, 2].map(acceptor));
+    story.replace_all_keepers();
+    story.require_service("losing both sites");
+    story.require_write(Operation::Delete { keys: 10..40 });
+    assert!(KEEPERS.iter().all(|&id| story.has_not_counted(id)), "clients waited for the refill");
+}
+
+#[test]
+fn a_leader_without_values_catches_up_an_acceptor_that_it_needs() {
+    let tuning = Tuning { catch_up_bytes_per_second: 1000, ..tuning() };
+    let mut story = calm(tuning, |scenario| scenario.is_only_shard = true);
+    story.require_service("the first start");
+    // The refill takes minutes for each.
+    (30..34).for_each(|key| story.require_write(Operation::Put { key, bytes: 300_000 }));
+    story.world.kill(acceptor(3));
+    (0..20).for_each(|key| story.put(key));
+    story.wait(1000 * MS);
+    story.crash_for_good(&[1, 2].map(acceptor));
+    story.replace_all_keepers();
+    story.world.start(acceptor(3));
+    story.require_service("losing both sites beside an acceptor that lags");
+    let status = story.world.keepers[usize::from(story.leader().0)].status(&story.world.cx);
+    assert!(status.unwrap().lag.values >= 20, "the acceptor waited for the refill");
+}
+
+#[test]
+fn a_value_that_does_not_come_delays_only_the_write_that_reads_it() {
+    let (mut story, leader) = with_a_leader_that_is_sent_no_value();
+    let (ballot, since) = (story.last_ballot(), story.world.cx.now);
+    story.world.keepers[leader].call(Some(Operation::Delete { keys: 0..2 }), &mut story.world.cx);
+    story.wait(500 * MS);
+    assert!(story.world.keepers[leader].served[0] < since, "it has the values");
+    story.put(50);
+    assert!(story.world.keepers[leader].served[0] > since, "another write waited");
+    story.wait(3000 * MS);
+    assert_eq!((story.world.keepers[leader].clients_waiting(), story.last_ballot()), (0, ballot));
+}
+
+#[test]
+fn requests_that_wait_for_values_go_on_once_those_have_died() {
+    let (mut story, leader) = with_a_leader_that_is_sent_no_value();
+    story.world.keepers[leader].longest_wait = Duration::ZERO;
+    story.world.keepers[leader].call(Some(Operation::Delete { keys: 0..2 }), &mut story.world.cx);
+    story.world.call(leader, false);
+    story.wait(100 * MS);
+    (0..12).for_each(|key| story.put(key));
+    story.wait(3000 * MS);
+    let waited = story.world.keepers[leader].longest_wait;
+    assert!((100 * MS..1500 * MS).contains(&waited), "{waited:?}");
+    assert_eq!(story.world.keepers[leader].clients_waiting(), 0);
+}
+
+/// No fragment gets through in time, and no refill has begun.
+#[test]
+fn a_leader_gets_the_value_that_a_read_needs_from_a_standby() {
+    let mut story = with_an_archive();
+    story.trim();
+    let leader = story.leader();
+    story.restart_without_first_values(leader, |story| story.slow_the_census(leader));
+    story.world.acceptors.iter_mut().for_each(|it| it.machine.slow_disk.per_fetch = 60_000 * MS);
+    story.world.condemned.clear();
+    story.keepers_but(leader).into_iter().for_each(|node| story.world.start(node));
+    story.require_service("losing a file of values");
+    assert_eq!(story.leader(), leader);
+    assert!(story.world.keepers[usize::from(leader.0)].snapshot().unwrap().live().is_none());
+}
+
+fn tuning() -> Tuning {
+    let small = Tuning { separate_value_bytes: 1, segment_bytes: 2000, ..Tuning::default() };
+    Tuning { window_slots: 16, history_bytes: Some(0), ..small }
+}
+
+fn with_an_archive() -> Story {
+    let mut story = calm(tuning(), |scenario| scenario.is_only_shard = true);
+    story.require_service("the first start");
+    (0..ARCHIVED).for_each(|key| story.put(key));
+    story.wait(1000 * MS);
+    story
+}
+
+/// It is the only keeper, and has lost the values of the first keys. Also returns its index.
+fn with_a_leader_that_is_sent_no_value() -> (Story, usize) {
+    let mut story = with_an_archive();
+    story.trim();
+    let leader = story.leader();
+    story.restart_without_first_values(leader, |story| story.world.cx.network.starved.push(leader));
+    (story, usize::from(leader.0))
+}
+
+impl Story {
+    fn replace_all_keepers(&mut self) {
+        KEEPERS.into_iter().for_each(|id| self.world.kill(Node::Keeper(id)));
+        for id in KEEPERS {
+            self.world.keepers[usize::from(id.0)].wipe();
+            self.world.cx.oracle.votes.keeper_forgot();
+            self.slow_the_census(id);
+            self.world.start(Node::Keeper(id));
+        }
+    }
+
+    /// The other keepers stay down, so it leads again.
+    fn restart_without_first_values(&mut self, id: KeeperId, meanwhile: impl FnOnce(&mut Self)) {
+        self.wait(1000 * MS);
+        self.crash_for_good(&self.keepers_but(id));
+        self.world.kill(Node::Keeper(id));
+        let host = &mut self.world.keepers[usize::from(id.0)];
+        value_files(&*host.machine.disk)[..2].iter().for_each(|it| host.lose_value_file(it));
+        meanwhile(self);
+        self.world.start(Node::Keeper(id));
+        self.require("a leader", |world| world.leader().is_some());
+        self.require_write(Operation::Put { key: ARCHIVED, bytes: 300 });
+    }
+
+    /// No refill begins before it is over, which takes about ten seconds.
+    fn slow_the_census(&mut self, id: KeeperId) {
+        self.world.cx.scenario.store.census_step_rows = 1;
+        self.world.cx.scenario.store.unsaved_header_bytes = u64::MAX;
+        self.world.machine(Node::Keeper(id)).0.slow_disk.lane = Some((Lane::Maintainer, 40 * MS));
+    }
+
+    fn has_not_counted(&self, id: KeeperId) -> bool {
+        self.world.keepers[usize::from(id.0)].status(&self.world.cx).unwrap().lag.is_uncounted
+    }
+
+    fn require_write(&mut self, operation: Operation) {
+        let (index, since) = (usize::from(self.leader().0), self.world.cx.now);
+        self.world.keepers[index].call(Some(operation), &mut self.world.cx);
+        self.require("a write", |world| world.keepers[index].served[0] >= since);
+    }
+}

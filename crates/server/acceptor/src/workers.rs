@@ -107,7 +107,7 @@ pub fn write(
         }
         let answers = storage.carry_out(effects)?;
         drop(weights);
-        answers.into_iter().for_each(|(replies, reply)| replies.send(reply));
+        answers.into_iter().for_each(|(replies, reply)| replies.send_directly(reply));
         // One too many is lost, like any message.
         fetches.into_iter().for_each(|fetch| drop(fetcher.try_send(fetch)));
 

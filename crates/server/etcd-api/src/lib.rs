@@ -15,6 +15,7 @@ mod cluster;
 mod connection;
 mod cork;
 mod errors;
+mod fetching;
 mod grpc;
 mod importer;
 mod inflow;

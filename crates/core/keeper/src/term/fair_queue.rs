@@ -139,6 +139,7 @@ mod tests {
                 arrived_at: Duration::ZERO,
                 deadline: Duration::ZERO,
                 stage: Stage::Untried,
+                wanted: Default::default(),
             });
         }
     }

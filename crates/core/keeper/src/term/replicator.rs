@@ -14,9 +14,11 @@ use std::time::Duration;
 use dealing::{Dealer, Entry, Value};
 use paxos::leader::{AcceptorView, Standing};
 use paxos::{AcceptorId, Ballot, Fragment, Inflights, Leader, Quorums, Session, Share, Slot};
+use store::Wanted;
 
 use super::context::Context;
 use super::delivery::Delivery;
+use super::gathering::Gathering;
 use crate::flow::Node;
 use crate::job::{Lane, Purpose, Redealt, ReplicatorResult, TermResult};
 use crate::log::weight;
@@ -40,6 +42,7 @@ pub(super) struct Replicator {
     dealt: BTreeMap<Slot, Vec<Share>>,
     dealt_bytes: usize,
     routes: Vec<Route>,
+    gathering: Gathering,
 }
 
 /// Whether acceptors are being sent something that another message could travel with.
@@ -56,6 +59,8 @@ struct Route {
     session: Option<Session>,
     shares: ReadAhead<Redealt>,
     fragments: ReadAhead<Redealt>,
+    /// The values of its next slots that this keeper lacks.
+    wanted: Wanted,
     is_repairing: bool,
     /// The last job found nothing to send, so the next waits until then.
     retry_at: Duration,
@@ -77,7 +82,7 @@ struct Route {
 impl Replicator {
     pub fn new(quorums: Quorums) -> Self {
         let routes = quorums.positions().map(|_| Route::default()).collect();
-        Self { dealt: BTreeMap::new(), dealt_bytes: 0, routes }
+        Self { dealt: BTreeMap::new(), dealt_bytes: 0, routes, gathering: Gathering::new(quorums) }
     }
 
     /// Another acceptor has this position now.
@@ -103,8 +108,11 @@ impl Replicator {
     pub fn poll(&mut self, leader: &mut Leader, released: Slot, cx: &mut Context) -> NewShares {
         let mut needed_from = leader.chain().end();
         let mut new_shares = if released < needed_from { NewShares::Due } else { NewShares::None };
+        self.gathering.observe(leader, cx.now);
         for id in cx.settings.quorums.positions() {
-            if self.send_dealt(id, leader, released, cx.now) {
+            if !self.is_gathering(id, leader, released, cx)
+                && self.send_dealt(id, leader, released, cx.now)
+            {
                 new_shares = NewShares::Leaving;
             }
             leader.announce_secured(id, cx.now);
@@ -138,6 +146,7 @@ impl Replicator {
                 purpose,
                 slots,
                 redealt,
+                wanted,
                 bytes_read,
                 values_in_gap,
             } => {
@@ -150,7 +159,10 @@ impl Replicator {
                 }
                 let full = |bytes_max| bytes_read as f64 / bytes_max as f64;
                 match purpose {
-                    Purpose::CatchUp => route.shares.finish(slots, redealt, full(MESSAGE_BYTES)),
+                    Purpose::CatchUp => {
+                        route.wanted.add(wanted);
+                        route.shares.finish(slots, redealt, full(MESSAGE_BYTES));
+                    }
                     Purpose::Backfill => {
                         let full = full(backfill_bytes(&cx.settings.dealer));
                         route.fragments.finish(slots, redealt, full);
@@ -195,6 +207,24 @@ impl Replicator {
         AcceptorStatus { id, state, lag: backlog.add_to(progress.lag()), damaged_slots }
     }
 
+    /// Whether the shares that are ready for `id` should wait for more.
+    fn is_gathering(
+        &mut self,
+        id: AcceptorId,
+        leader: &Leader,
+        released: Slot,
+        cx: &mut Context,
+    ) -> bool {
+        let is_dealt = |first: &Slot| *first < released && self.dealt.contains_key(first);
+        let Some(first) = leader.wanted_by(id).filter(is_dealt) else { return false };
+        // The shares of one slot all have the same size.
+        let ready = self.dealt.range(first..released).map_while(|(_, shares)| shares.first());
+        let Some(last) = ready.clone().last() else { return false };
+        let bytes = || ready.map(Share::weight).sum();
+        let due_at = self.gathering.wait_until(id, last.tag.slot + 1, bytes, cx.now);
+        due_at.is_some_and(|at| !cx.out.is_due(at, cx.now))
+    }
+
     /// Returns whether it sent any.
     fn send_dealt(
         &self,
@@ -230,8 +260,9 @@ impl Route {
         }
         self.send_what_was_read(id, leader, cx.now);
         let Some(view) = leader.acceptor(id) else {
-            return (self.progress, self.backlog) = Default::default();
+            return (self.progress, self.backlog, self.wanted) = Default::default();
         };
+        self.wanted.forget_below(view.next.unwrap_or(view.matched));
         self.progress.observe(view.matched, leader.committed(), cx.now);
         if view.gap.is_empty() {
             self.backlog.observe(0, cx.now);
@@ -365,13 +396,14 @@ fn redeal(
     let (dealer, trim) = (cx.settings.dealer.clone(), leader.chain().start());
     let gap = gap.and_then(|gap| Some((cx.log.reader().snapshot().live()?.clone(), gap)));
     let asked = slots.clone();
-    let done = move |redealt, bytes_read| {
+    let done = move |redealt, wanted, bytes_read| {
         let values_in_gap = gap.map(|(live, gap)| live.estimate(gap) as u64);
         Ok(TermResult::Replicator(ReplicatorResult::Redealt {
             to,
             purpose,
             slots: asked,
             redealt,
+            wanted,
             bytes_read,
             values_in_gap,
         }))
@@ -379,29 +411,30 @@ fn redeal(
     if slots.start >= trim {
         let excerpt = cx.log.excerpt(slots.start, slots.end);
         return cx.run(Lane::Any, leader.ballot(), move || {
-            let entries = excerpt.load_complete(slots.end)?;
+            let (entries, lacking) = excerpt.load_complete(slots.end)?;
             let wanted = entries.iter().take_while(|it| dealer.can_deal(it));
             let shares = Vec::from_iter(wanted.map(|entry| dealer.deal_one(entry, number)));
             let redealt =
                 shares.last().map(|it| it.tag.slot + 1).zip(Some(Redealt::Shares(shares)));
-            done(redealt, entries.iter().map(weight).sum())
+            done(redealt, lacking, entries.iter().map(weight).sum())
         });
     }
     let snapshot = cx.log.reader().snapshot();
     cx.run(Lane::Any, leader.ballot(), move || {
         // An older store may not know that its values have been dealt afresh, for other holders.
         if snapshot.trim() < trim {
-            return done(None, 0);
+            return done(None, Wanted::default(), 0);
         }
         let bytes_max = backfill_bytes(&dealer);
         let (values, end) = match snapshot.live_values(slots.start..slots.end.min(trim), bytes_max)
         {
-            Err(store::Error::Missing) => return done(None, 0),
+            Err(store::Error::Missing(wanted)) => return done(None, wanted, 0),
             result => result?,
         };
         let fragments = dealer.deal_values(&values, &[number]).remove(0);
         done(
             Some((end, Redealt::Fragments(number, fragments))),
+            Wanted::default(),
             values.iter().map(Value::weight).sum(),
         )
     });

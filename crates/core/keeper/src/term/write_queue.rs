@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use paxos::KeeperId;
-use store::{ClientId, CommandId};
+use store::{ClientId, CommandId, Wanted};
 
 use crate::messages::{RequestId, Write};
 
@@ -26,6 +26,8 @@ pub(super) struct Queued {
     pub arrived_at: Duration,
     pub deadline: Duration,
     pub stage: Stage,
+    /// The missing values that it reads.
+    pub wanted: Wanted,
 }
 
 #[derive(Clone, Copy, PartialEq)]

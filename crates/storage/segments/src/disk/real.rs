@@ -10,13 +10,14 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock, mpsc};
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use descriptors::{Use, wait_for};
 use rustix::fs::{Advice, FallocateFlags, Mode, OFlags};
 
 use super::huge_page::HugePage;
+use super::side_thread::SideThread;
 use super::spares::{Spares, is_spare};
 use super::{Disk, File, Job, WriteBuffer};
 use crate::frame::Blocks;
@@ -26,6 +27,9 @@ const BLOCK_BYTES: usize = 4096;
 /// A larger probe writes the same place again, and so takes no more space.
 const PROBE_FILE_BYTES_MAX: usize = 512 << 10;
 
+/// A larger write is a compaction's, or has had room made for it.
+const BALLAST_WRITE_BYTES_MAX: usize = 128 << 10;
+
 pub struct RealDisk {
     path: PathBuf,
     /// Holds the lock.
@@ -33,14 +37,15 @@ pub struct RealDisk {
     /// `None` if the disk is read-only.
     spares: Option<Spares>,
     account: Account,
-    /// To the thread that syncs beside a writer. `None` if the disk is read-only.
-    jobs: Option<mpsc::Sender<Job>>,
+    /// `None` if the disk is read-only.
+    jobs: Option<SideThread>,
     probe_file: OnceLock<RealFile>,
 }
 
 struct RealFile {
     cached: fs::File,
     direct: Option<fs::File>,
+    account: Account,
 }
 
 impl RealDisk {
@@ -57,10 +62,7 @@ impl RealDisk {
             TryLockError::Error(error) => naming(path, error),
         })?;
         disk.spares = Some(Spares::new(path)?);
-        let (jobs, queue) = mpsc::channel::<Job>();
-        let work = move || queue.into_iter().for_each(|job| job());
-        std::thread::Builder::new().name("journal".into()).spawn(work)?;
-        disk.jobs = Some(jobs);
+        disk.jobs = Some(SideThread::spawn()?);
         Ok(disk)
     }
 
@@ -132,7 +134,7 @@ impl Disk for RealDisk {
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let path = self.path.join(name);
         let cached = open_shared(&path, fs::OpenOptions::new().read(true))?;
-        Ok(Arc::new(RealFile { cached, direct: None }))
+        Ok(Arc::new(RealFile { cached, direct: None, account: self.account.clone() }))
     }
 
     fn open_to_write(&self, name: &str) -> io::Result<Arc<dyn File>> {
@@ -140,11 +142,14 @@ impl Disk for RealDisk {
         let mut options = fs::OpenOptions::new();
         options.read(true).write(true).create(true).mode(0o600);
         let cached = open_shared(&path, &options).or_else(|error| {
-            let is_given =
-                error.kind() == ErrorKind::StorageFull && self.account.ballast().inodes.give(&path);
-            if is_given { open_shared(&path, &options) } else { Err(error) }
+            if error.kind() != ErrorKind::StorageFull {
+                return Err(error);
+            }
+            let (ballast, space) = (self.account.ballast(), rustix::fs::fstatvfs(&self.folder)?);
+            let has_inode = ballast.inodes.give(&path) || space.f_files == 0 || space.f_favail > 0;
+            if has_inode { ballast.spend_on(|| open_shared(&path, &options)) } else { Err(error) }
         })?;
-        let file = RealFile { cached, direct: open_direct(&path)? };
+        let file = RealFile { cached, direct: open_direct(&path)?, account: self.account.clone() };
         let length = file.length()?;
         if length > 0 {
             file.sync()?;
@@ -160,7 +165,9 @@ impl Disk for RealDisk {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.path_to_change(from)?, self.path.join(to))
+        self.account
+            .ballast()
+            .spend_on(|| fs::rename(self.path_to_change(from)?, self.path.join(to)))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
@@ -186,7 +193,12 @@ impl Disk for RealDisk {
             None => {
                 let cached = tempfile::tempfile_in(self.path_to_change("")?)?;
                 let direct = open_direct(format!("/proc/self/fd/{}", cached.as_raw_fd()).as_ref())?;
-                self.probe_file.get_or_init(|| RealFile { cached, direct })
+                // Not the node's account, whose ballast is kept for real writes.
+                self.probe_file.get_or_init(|| RealFile {
+                    cached,
+                    direct,
+                    account: Account::default(),
+                })
             }
         };
         let writes = bytes.div_ceil(PROBE_FILE_BYTES_MAX).max(1);
@@ -201,8 +213,14 @@ impl Disk for RealDisk {
     }
 
     fn start(&self, job: Job) {
-        let jobs = self.jobs.as_ref().expect("only a writer has jobs");
-        jobs.send(job).expect("the thread lives as long as the disk");
+        self.jobs.as_ref().expect("only a writer has jobs").start(job);
+    }
+}
+
+impl RealFile {
+    fn write(&self, blocks: &[u8], write: impl Fn() -> io::Result<()>) -> io::Result<()> {
+        let is_small = blocks.len() <= BALLAST_WRITE_BYTES_MAX;
+        if is_small { self.account.ballast().spend_on(write) } else { write() }
     }
 }
 
@@ -249,18 +267,18 @@ impl File for RealFile {
 
     fn write_at(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
         let _timer = meters::WRITE_SECONDS.start_timer();
-        match &self.direct {
+        self.write(blocks, || match &self.direct {
             None => self.cached.write_all_at(blocks, offset),
             Some(direct) if blocks.as_ptr().addr().is_multiple_of(BLOCK_BYTES) => {
                 direct.write_all_at(blocks, offset)
             }
             Some(direct) => direct.write_all_at(&Blocks::from_slice(BLOCK_BYTES, blocks), offset),
-        }
+        })
     }
 
     fn write_cached(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
         let _timer = meters::WRITE_SECONDS.start_timer();
-        self.cached.write_all_at(blocks, offset)
+        self.write(blocks, || self.cached.write_all_at(blocks, offset))
     }
 
     fn extend(&self, place: Range<u64>) -> io::Result<()> {

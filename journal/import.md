@@ -49,7 +49,8 @@ Keys with leases stop the import by default, because a lock that never expires i
 | Copying history from blindlog | 16,200; 14,500; 13,900 | 16,900; 15,500; 17,300 |
 
 The first check read one chunk of the target for each round trip. **History missed the aim of 20,000.** A wrong guess was that 1,000 revisions fit in 32 MiB: these took 80, so each span
-was cut short, and they were read one at a time. The bound is now 128 MiB. That has not been timed on a quiet machine.
+was cut short, and they were read one at a time. The bound is now 128 MiB. That has not been timed on a quiet machine, and no gain is shown yet: on three crowded cores it was
+6,300 against 9,600 before from blindlog, and 5,700 against 2,300 from etcd, whose own CPU time hardly differed. One more run there was cut off by its 70 s limit.
 
 ## Sources that were tried
 

@@ -10,7 +10,8 @@ use dealing::{Entry, Rebuilt, Value, ValueRef};
 use paxos::{AcceptorId, Address, Ballot, Chain, Fragment, KeeperId, MemberId, Share, Slot};
 use store::gc::Scanned;
 use store::{
-    Applier, Flusher, FoundValues, Maintainer, Progress, Ran, Snapshot, ValueSearch, Wanted,
+    Applier, Compaction, Flusher, FoundValues, Maintainer, Progress, Ran, Snapshot, ValueSearch,
+    Wanted,
 };
 
 use crate::messages::Ask;
@@ -33,6 +34,7 @@ pub struct Job {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lane {
     Executor,
+    Compactor,
     Applier,
     Flusher,
     Maintainer,
@@ -64,6 +66,7 @@ pub(crate) enum LogResult {
     Applied { applier: Applier, chain: Chain },
     Written(Flusher),
     Maintained(Box<Maintainer>),
+    Compacted(Box<Compaction>),
 }
 
 /// Stored entries, read for a follower.

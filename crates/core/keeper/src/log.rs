@@ -14,7 +14,8 @@ use std::time::Duration;
 use dealing::Entry;
 use paxos::{Chain, DealingId, Slot, Tag};
 use store::{
-    Appender, Applier, Flusher, Maintainer, Reader, Snapshot, StateMachine, Store, Wanted,
+    Appender, Applier, Compaction, Flusher, Maintainer, Reader, Snapshot, StateMachine, Store,
+    Wanted,
 };
 
 use crate::job::{Finished, Lane, LogResult};
@@ -38,6 +39,8 @@ pub(crate) struct Log {
     applier: Option<Applier>,
     flusher: Option<Flusher>,
     maintainer: Option<Box<Maintainer>>,
+    /// Between two steps, or waiting for the maintainer to take it back.
+    compaction: Option<Box<Compaction>>,
     ticked_at: Duration,
     written_at: Duration,
     /// Someone waits for the entries below this to be synced.
@@ -70,6 +73,7 @@ impl Log {
             reader,
             appender,
             maintainer: Some(Box::new(maintainer)),
+            compaction: None,
             applier: Some(applier),
             flusher: Some(flusher),
             ticked_at: now,
@@ -272,6 +276,7 @@ impl Log {
     pub fn poll(&mut self, machine: &Arc<dyn StateMachine>, now: Duration, out: &mut Outbox) {
         self.flush(now, out);
         self.apply(machine, now, out);
+        self.compact(out);
         self.maintain(now, out);
     }
 
@@ -315,6 +320,22 @@ impl Log {
         }
     }
 
+    fn compact(&mut self, out: &mut Outbox) {
+        if let Some(maintainer) = &mut self.maintainer {
+            if let Some(finished) = self.compaction.take_if(|it| !it.has_work()) {
+                maintainer.take_back(*finished);
+            } else if let Some(begun) = maintainer.lend_compaction() {
+                self.compaction = Some(Box::new(begun));
+            }
+        }
+        if let Some(mut compaction) = self.compaction.take_if(|it| it.has_work()) {
+            out.run(Lane::Compactor, move || {
+                compaction.work()?;
+                Ok(Finished::Log(LogResult::Compacted(compaction)))
+            });
+        }
+    }
+
     fn maintain(&mut self, now: Duration, out: &mut Outbox) {
         if let Some(maintainer) = &mut self.maintainer
             && now - self.ticked_at >= MAINTAINER_TICK
@@ -342,6 +363,7 @@ impl Log {
             }
             LogResult::Written(flusher) => self.flusher = Some(flusher),
             LogResult::Maintained(maintainer) => self.maintainer = Some(maintainer),
+            LogResult::Compacted(compaction) => self.compaction = Some(compaction),
         }
     }
 }

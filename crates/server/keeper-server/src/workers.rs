@@ -22,7 +22,7 @@ struct Worker {
 impl Workers {
     pub fn start(shard: u16, mailbox: mpsc::Sender<Mail>) -> std::io::Result<Self> {
         let mut lanes = HashMap::<_, Vec<_>>::new();
-        let single = [Lane::Applier, Lane::Flusher, Lane::Maintainer];
+        let single = [Lane::Applier, Lane::Flusher, Lane::Maintainer, Lane::Compactor];
         for lane in [Lane::Executor; RUNS_MAX].into_iter().chain(single) {
             lanes.entry(lane).or_default().push(Worker::start(shard, lane, mailbox.clone())?);
         }

@@ -202,7 +202,7 @@ impl Store {
 fn close(opened: &mut Option<Opened>) {
     if let Some(Opened { shared, lease }) = &opened.take() {
         shared.fail(&Error::Replaced);
-        let _idle = shared.maintenance.lock();
+        let _idle = shared.maintenance.write();
         lease.lock().take();
     }
 }

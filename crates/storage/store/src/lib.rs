@@ -27,6 +27,7 @@ mod batch;
 mod bodies;
 mod cache;
 mod commit_file;
+mod compaction;
 mod demand;
 mod derived;
 mod draft;
@@ -75,6 +76,7 @@ pub use batch::{
     Written, created_values, has_all_values, references, rekey_values, trim_point, writes,
 };
 pub use cache::{Cache, EXPIRY_INTERVAL};
+pub use compaction::Compaction;
 pub use demand::{Demand, Wanted};
 pub use derived::{Derive, Derived, Head};
 pub use draft::Proposal;

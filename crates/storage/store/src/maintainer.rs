@@ -23,7 +23,9 @@ use crate::reader::Shared;
 use crate::scrubber::Scrubber;
 use crate::snapshot::State;
 use crate::space::Space;
-use crate::{Derived, EXPIRY_INTERVAL, Error, Reader, Result, Snapshot, trim_point, value_files};
+use crate::{
+    Compaction, Derived, EXPIRY_INTERVAL, Error, Reader, Result, Snapshot, trim_point, value_files,
+};
 
 /// Opening the store reads again the values that were written since their mark was last moved.
 const MARK_INTERVAL: Duration = Duration::from_millis(500);
@@ -127,9 +129,19 @@ impl Maintainer {
 
     pub fn work(&mut self) -> Result<()> {
         let shared = self.shared.clone();
-        let _working = shared.maintenance.lock();
+        let _working = shared.maintenance.read();
         shared.check()?;
         shared.watch(self.try_work())
+    }
+
+    /// A compaction that it has begun. It finishes any that nobody takes.
+    pub fn lend_compaction(&mut self) -> Option<Compaction> {
+        let copier = self.collector.compactor.lend_copier()?;
+        Some(Compaction { shared: self.shared.clone(), copier })
+    }
+
+    pub fn take_back(&mut self, compaction: Compaction) {
+        self.collector.compactor.take_back(compaction.copier);
     }
 
     fn try_work(&mut self) -> Result<()> {

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 
 use dealing::{Entry, Value, ValueRef};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use paxos::{Address, Chain, Room, Slot};
 use segments::Disk;
 
@@ -60,7 +60,7 @@ pub(crate) struct Shared {
     pub awaits_space: AtomicBool,
     pub requests: Mutex<Requests>,
     /// Held while the maintainer works, so that closing the store can wait for it.
-    pub maintenance: Mutex<()>,
+    pub maintenance: RwLock<()>,
     state: Mutex<Arc<State>>,
     /// Held from reading a state to publishing its successor.
     pub turn: Mutex<()>,
@@ -211,10 +211,7 @@ impl Reader {
     /// How much more the folder can take before writers may have to wait. While cleaning is not
     /// behind, that is at least two files.
     pub fn bytes_to_bound(&self) -> u64 {
-        // This also brings the ceiling up to date.
-        self.shared.must_wait_for_compaction(0);
-        let held_bytes = self.shared.held_bytes();
-        self.shared.ceiling.lock().bytes.saturating_sub(held_bytes)
+        self.shared.bytes_to_bound()
     }
 
     /// How much more it can be given, and still [have room](Usage::has_room).
@@ -272,7 +269,7 @@ impl Shared {
             pins: Mutex::new([Arc::downgrade(&state.pin)].into()),
             state: Mutex::new(Arc::new(state)),
             requests: Mutex::default(),
-            maintenance: Mutex::new(()),
+            maintenance: RwLock::new(()),
             turn: Mutex::new(()),
             fault: OnceLock::new(),
         }
@@ -321,6 +318,13 @@ impl Shared {
     fn held_bytes(&self) -> u64 {
         let supplied_bytes = self.requests.lock().supplied_bytes as u64;
         self.entries.bytes_on_disk() + self.entries.unwritten_bytes() + supplied_bytes
+    }
+
+    pub fn bytes_to_bound(&self) -> u64 {
+        // This also brings the ceiling up to date.
+        self.must_wait_for_compaction(0);
+        let held_bytes = self.held_bytes();
+        self.ceiling.lock().bytes.saturating_sub(held_bytes)
     }
 
     pub fn must_wait_for_compaction(&self, coming_bytes: u64) -> bool {

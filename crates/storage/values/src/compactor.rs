@@ -4,18 +4,17 @@
 //! outlived others stay together, and a cold file is never touched. It needs no key and no
 //! agreement, and works in short steps, any of which a crash may interrupt.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use paxos::{Address, Slot};
-use segments::{Error, Result, WriteBuffer};
+use paxos::Address;
+use segments::Result;
 
 use crate::conversion::{Conversion, Convert};
-use crate::file::{Located, ValueFile};
-use crate::name::End;
-use crate::{Appender, Values};
+use crate::copier::Pace;
+use crate::file::ValueFile;
+use crate::{Copier, Values};
 
 /// At most so many neighbours are merged at once.
 const SOURCES_MAX: usize = 16;
@@ -39,25 +38,19 @@ const COPIED_PER_FREED_MAX_WHEN_LOW: u64 = 64;
 /// writes this much at a time, and more only as it falls behind. See `journal/write-path.md`.
 const PIECE_BYTES_MIN: usize = 256 << 10;
 
+/// Writers come to lack this much only at tens of megabytes a second, so a slow disk keeps small pieces.
+const ROOM_PER_DOUBLING: u64 = 16 << 20;
+
 /// Only one may work on a folder.
 pub struct Compactor {
     values: Values,
-    output: Appender,
-    /// A step reads about this much, which takes a disk a few milliseconds. Made when first needed.
-    buffer: Option<WriteBuffer>,
+    /// None while it is lent.
+    copier: Option<Copier>,
     garbage_bytes_max: u64,
+    wanted_room_bytes: u64,
     /// Whether there may be something to compact that there was not at the last look.
     has_news: bool,
-    running: Option<Compaction>,
     conversion: Option<Conversion>,
-}
-
-struct Compaction {
-    /// With their ends when it began.
-    sources: Vec<(Arc<ValueFile>, Slot)>,
-    survivors: VecDeque<Located>,
-    copied: Option<Address>,
-    piece_bytes: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -69,14 +62,12 @@ struct Size {
 
 impl Values {
     pub fn compactor(&self) -> Compactor {
-        let (values, output) = (self.clone(), self.appender());
         Compactor {
-            values,
-            output,
-            buffer: None,
+            values: self.clone(),
+            copier: Some(Copier::new(self.clone(), None)),
             garbage_bytes_max: u64::MAX,
+            wanted_room_bytes: 0,
             has_news: false,
-            running: None,
             conversion: None,
         }
     }
@@ -85,7 +76,8 @@ impl Values {
 impl Compactor {
     /// Has it pass all that it copies through `convert`, and rewrite the files of version 2.
     pub fn converting(self, convert: Convert) -> Self {
-        Self { conversion: Some(Conversion::new(convert)), ..self }
+        let copier = Some(Copier::new(self.values.clone(), Some(convert)));
+        Self { copier, conversion: Some(Conversion::new()), ..self }
     }
 
     /// Lets it rewrite about so many more bytes of such files, when no compaction is due.
@@ -123,27 +115,53 @@ impl Compactor {
         self.garbage_bytes_max = bytes_max;
     }
 
+    /// While writers are short of room, half the allowed garbage is enough to compact. The more they
+    /// lack, the larger the pieces.
+    pub fn ask_for_room(&mut self, bytes: u64) {
+        self.has_news |= self.wanted_room_bytes == 0 && bytes > 0;
+        self.wanted_room_bytes = bytes;
+    }
+
+    /// Whether a step would do anything.
     pub fn has_work(&self) -> bool {
-        self.has_news || self.running.is_some()
+        self.copier.as_ref().is_some_and(|it| self.has_news || it.has_work())
+    }
+
+    /// Whether all that is due has been compacted.
+    pub fn is_done(&self) -> bool {
+        self.copier.is_some() && !self.has_work()
     }
 
     /// Whether the next step may begin a compaction, and so act on all that has been released.
     pub fn is_about_to_begin(&self) -> bool {
-        self.has_news && self.running.is_none()
+        self.has_news && self.copier.as_ref().is_some_and(|it| !it.has_work())
     }
 
     /// A full disk only ends the compaction.
     pub fn step(&mut self) -> Result<()> {
-        let result = match self.running.take() {
-            Some(compaction) => self.go_on(compaction),
-            None if self.has_news => self.begin(),
-            None => Ok(()),
-        };
-        if let Err(Error::Full) = result {
-            self.rest();
-            return self.output.abandon();
+        if self.is_about_to_begin() {
+            self.begin()?;
+        } else if let Some(copier) = &mut self.copier {
+            copier.step()?;
         }
-        result
+        self.rest_if_full();
+        Ok(())
+    }
+
+    /// The compaction that has begun, for another thread to finish. No other begins until it is back.
+    pub fn lend_copier(&mut self) -> Option<Copier> {
+        self.copier.take_if(|it| it.has_work())
+    }
+
+    pub fn take_back(&mut self, copier: Copier) {
+        self.copier = Some(copier);
+        self.rest_if_full();
+    }
+
+    fn rest_if_full(&mut self) {
+        if self.copier.as_mut().is_some_and(|it| std::mem::take(&mut it.found_disk_full)) {
+            self.rest();
+        }
     }
 
     fn begin(&mut self) -> Result<()> {
@@ -168,23 +186,13 @@ impl Compactor {
             self.rest();
             return Ok(());
         };
-        let sources = Vec::from_iter(files[chosen].iter().map(|file| (file.clone(), file.end())));
-        let mut survivors = Vec::new();
-        for (file, _) in &sources {
-            let all = Address::default()..Address::END;
-            survivors.extend(file.locate(all, &self.values.0.folder)?.unwrap_or_default());
-        }
-        survivors.sort_by_key(|copy| copy.cell.address);
         // Doubled three times on the last half of the way to where writers must wait.
         let excess = garbage_bytes.saturating_sub(self.garbage_bytes_max);
         let eighths = excess / self.excess_bytes_max().div_ceil(8).max(1);
-        let piece_bytes = PIECE_BYTES_MIN << (eighths.clamp(4, 7) - 4);
-        if let Some(first) = survivors.first() {
-            let bytes = survivors.iter().map(|copy| copy.cell.stored_bytes()).sum();
-            self.output.begin(first.cell.address.slot, End::Partial, bytes)?;
-            self.output.limit_writes(piece_bytes);
-        }
-        self.go_on(Compaction { sources, survivors: survivors.into(), copied: None, piece_bytes })
+        let haste = (self.wanted_room_bytes / ROOM_PER_DOUBLING).min(3);
+        let piece_bytes = PIECE_BYTES_MIN << haste.max(eighths.clamp(4, 7) - 4);
+        let pace = Pace { piece_bytes, buffers_per_step: 1 << haste };
+        self.copier.as_mut().expect("it is not lent").begin(&files[chosen], pace)
     }
 
     fn rest(&mut self) {
@@ -212,6 +220,7 @@ impl Compactor {
     fn choose(&self, sizes: &[Size], garbage_bytes: u64) -> Result<Option<Range<usize>>> {
         let (disk, file_bytes) = (&self.values.0.folder.disk, self.values.0.options.file_bytes);
         let is_due = garbage_bytes > self.garbage_bytes_max
+            || self.wanted_room_bytes > 0 && garbage_bytes > self.garbage_bytes_max / 2
             || sizes.len() as u64 > 64 + 8 * self.values.bytes_on_disk() / file_bytes;
         if let Some(dead) = sizes.iter().position(|size| size.live_bytes == 0) {
             let run = sizes[dead..].iter().take(SOURCES_MAX).take_while(|it| it.live_bytes == 0);
@@ -252,85 +261,5 @@ impl Compactor {
             }
         }
         Ok(best.map(|(_, files)| files))
-    }
-
-    fn go_on(&mut self, mut compaction: Compaction) -> Result<()> {
-        let mut step_left = 1.0;
-        while step_left > 0.0 && !compaction.survivors.is_empty() {
-            step_left -= self.copy_some(&mut compaction)?;
-        }
-        if compaction.survivors.is_empty() {
-            return self.replace(&compaction.sources);
-        }
-        self.running = Some(compaction);
-        Ok(())
-    }
-
-    /// Copies the survivors that one read reaches. The dead between them cost less than asking a
-    /// busy disk again. Returns what part of a step that was.
-    fn copy_some(&mut self, compaction: &mut Compaction) -> Result<f64> {
-        let Compaction { survivors, copied, piece_bytes, .. } = compaction;
-        let (disk, file_bytes) = (&self.values.0.folder.disk, self.values.0.options.file_bytes);
-        let buffer = match &mut self.buffer {
-            Some(buffer) => buffer,
-            none => none.insert(disk.write_buffer()?),
-        };
-        let (source, block_bytes) = (survivors[0].source.clone(), disk.block_bytes() as u64);
-        let start = survivors[0].cell.frame().start / block_bytes * block_bytes;
-        let step_bytes = (buffer.len() as u64).min(file_bytes / 2);
-        let wanted_bytes = (*piece_bytes as u64).max(survivors[0].cell.frame().end - start);
-        let limit = start + wanted_bytes.min(step_bytes);
-        let is_reached =
-            |it: &&Located| Arc::ptr_eq(&it.source, &source) && it.cell.frame().end <= limit;
-        let count = survivors.iter().take_while(is_reached).count();
-        let end = count.checked_sub(1).map_or(start, |last| survivors[last].cell.frame().end);
-        let blocks = &mut buffer[..(end.next_multiple_of(block_bytes) - start) as usize];
-        let length = source.handle.read_once(start, blocks).unwrap_or(0);
-
-        for copy in survivors.drain(..count.max(1)) {
-            let frame = blocks[..length].get((copy.cell.frame().start - start) as usize..);
-            // It may be larger than the buffer, or lie beside a bad sector.
-            let alone;
-            let payload = match copy.cell.payload(frame.unwrap_or_default(), source.file.id) {
-                Some(payload) => Some(payload),
-                None => {
-                    alone = self.values.read_once(std::slice::from_ref(&copy));
-                    alone.first().map(|(_, payload)| &payload[..])
-                }
-            };
-            if let Some(payload) = payload
-                && copied.replace(copy.cell.address) != Some(copy.cell.address)
-            {
-                let converted =
-                    self.conversion.as_ref().map(|it| (it.convert)(payload)).transpose()?;
-                self.output.put(copy.cell.address, &[converted.as_deref().unwrap_or(payload)])?;
-                meters::COMPACTED_BYTES.inc_by(copy.cell.stored_bytes());
-            }
-        }
-        Ok(wanted_bytes as f64 / step_bytes as f64)
-    }
-
-    /// The new file is durable under its final name before any source is deleted.
-    fn replace(&mut self, sources: &[(Arc<ValueFile>, Slot)]) -> Result<()> {
-        let (output, shared) = (self.output.finish()?, &self.values.0);
-        let _turn = shared.restructuring.lock();
-        let was_truncated = |(file, end): &(Arc<ValueFile>, Slot)| {
-            let state = file.state.read();
-            state.name.is_none() || state.end != *end
-        };
-        if sources.iter().any(was_truncated) {
-            return output.map_or(Ok(()), |file| file.close_at(Slot(0), &shared.folder));
-        }
-        if let Some(file) = output {
-            file.close_at(file.end(), &shared.folder)?;
-            shared.folder.disk.sync_names()?;
-            shared.update(&file);
-        }
-        for (file, _) in sources {
-            file.close_at(Slot(0), &shared.folder)?;
-            shared.update(file);
-        }
-        // A source that came back after a truncation had passed it over would undo that.
-        Ok(shared.folder.disk.sync_names()?)
     }
 }

@@ -12,7 +12,6 @@ use crate::file::ValueFile;
 pub type Convert = Box<dyn Fn(&[u8]) -> io::Result<Cow<[u8]>> + Send>;
 
 pub(crate) struct Conversion {
-    pub convert: Convert,
     /// Files are begun while this is above zero.
     credit_bytes: i64,
     /// No old file is ever made, so this stays true.
@@ -32,8 +31,8 @@ impl Values {
 }
 
 impl Conversion {
-    pub fn new(convert: Convert) -> Self {
-        Self { convert, credit_bytes: 0, is_done: false, had_last_turn: false }
+    pub fn new() -> Self {
+        Self { credit_bytes: 0, is_done: false, had_last_turn: false }
     }
 
     /// Returns whether a file is due.

@@ -15,6 +15,7 @@ mod ceiling;
 mod census;
 mod collector;
 mod forecast;
+mod head_start;
 mod inventory;
 mod job;
 mod live;

@@ -224,7 +224,9 @@ impl KeeperHost {
                 if usage.dealt_from != dealt_from {
                     cx.oracle.values.check_dealt_from(usage.dealt_from, process.reader.applied());
                 }
-                if lane == keeper::Lane::Maintainer && self.machine.is_compacting() {
+                if matches!(lane, keeper::Lane::Maintainer | keeper::Lane::Compactor)
+                    && self.machine.is_compacting()
+                {
                     tracing::info!("a keeper was in the middle of a compaction");
                     self.machine.begin_delicate_work(cx);
                     cx.moments.push((Moment::Compaction, self.id, AcceptorId::from_index(0)));

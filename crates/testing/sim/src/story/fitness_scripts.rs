@@ -8,6 +8,7 @@ use paxos::{KeeperId, Slot};
 
 use super::Story;
 use super::scripts::{MS, acceptor, calm};
+use super::slow_machines::Fault;
 use super::value_scripts::value_files;
 use crate::context::Node;
 use crate::network::Cut;
@@ -19,9 +20,10 @@ const NEVER: Duration = Duration::from_hours(1);
 #[test]
 fn a_keeper_in_mid_refill_does_not_keep_the_lead() {
     for is_apart in [false, true] {
-        let (mut story, [_, refilled, _]) = with_an_archive();
+        let (mut story, [leader, refilled, other]) = with_an_archive();
         story.elect_in_mid_refill(refilled, is_apart);
-        assert_ne!(story.leader(), refilled);
+        // It serves meanwhile, so a saved write does not show that the lead has moved.
+        story.require_heir(&[leader, other], Fault::Cured);
     }
 }
 
@@ -256,21 +258,30 @@ fn an_unheard_keeper_in_mid_refill_does_not_unseat_a_leader_that_is_low_on_space
     assert_eq!(story.last_ballot(), ballot);
 }
 
+/// One that has room for the values that it lacks takes puts, which the others would refuse.
 #[test]
-fn an_unheard_keeper_that_is_low_on_space_replaces_an_unfit_leader() {
-    let (mut story, [leader, refilled, other]) = with_an_archive();
-    [leader, other].into_iter().for_each(|id| story.leave_little_room(Node::Keeper(id)));
-    story.refill_for_ever(refilled);
-    story.wait(3 * SECOND);
-    let whole = story.keepers_but(refilled);
-    story.crash_for_good(&whole);
-    story.wait(10 * SECOND);
-    assert_eq!(story.leader(), refilled);
-    story.cut_off(refilled);
-    story.world.condemned.clear();
-    whole.into_iter().for_each(|node| story.world.start(node));
-    story.wait(10 * SECOND);
-    assert_ne!(story.leader(), refilled);
+fn an_unheard_keeper_that_is_low_on_space_replaces_only_a_leader_that_cannot_serve() {
+    for has_room in [false, true] {
+        let (mut story, [leader, refilled, other]) = with_an_archive();
+        [leader, other].into_iter().for_each(|id| story.leave_little_room(Node::Keeper(id)));
+        story.refill_for_ever(refilled);
+        story.wait(3 * SECOND);
+        let whole = story.keepers_but(refilled);
+        story.crash_for_good(&whole);
+        story.wait(10 * SECOND);
+        assert_eq!(story.leader(), refilled);
+        if !has_room {
+            story.world.machine(Node::Keeper(refilled)).0.disk.set_capacity(32 << 20);
+        }
+        story.cut_off(refilled);
+        story.world.condemned.clear();
+        whole.into_iter().for_each(|node| story.world.start(node));
+        story.wait(10 * SECOND);
+        assert_eq!(story.leader() == refilled, has_room);
+        if has_room {
+            story.require_service_beside(refilled, &[]);
+        }
+    }
 }
 
 #[test]

@@ -25,6 +25,7 @@ impl Story {
             self.leave_short_of_votes(leader, is_apart);
         } else if let Some(&Node::Keeper(standby)) = self.keepers_but(leader).first() {
             self.elect_in_mid_refill(standby, is_apart);
+            self.world.cx.network.starved.clear();
         }
         self.converge();
     }
@@ -40,7 +41,6 @@ impl Story {
         self.wait(timeout * 15);
         others.iter().for_each(|&node| self.world.start(node));
         self.require_service_beside(keeper, if is_apart { &others } else { &[] });
-        self.world.cx.network.starved.clear();
     }
 
     /// It loses as many acceptors as it can do without, and the disk of one more hangs.

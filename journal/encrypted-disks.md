@@ -71,3 +71,33 @@ under a lasting load is never. Conversions now take turns with compactions, and 
 Two dozen places search keepers' files, to see that a record has been erased or that `recover` revealed none. After this change they would all have passed
 for the wrong reason, but for their controls. The Go harness now decrypts for them, with code of its own. The search for values' keys tries every 32 bytes of a folder against each value's fingerprint, and then
 against its authenticator.
+
+## What it costs
+
+The aim was under 2% of the main job's CPU. Ten nodes and the load shared three cores of a busy VM, with the data in memory, so only shares are worth comparing.
+`scripts/cost`, 8 KiB records, `ssms`, with cleaning under way.
+
+| 2,000 writes/s, µs a write, two runs each | before | after |
+|---|---|---|
+| Keepers' flushers, which encrypt entries | 39, 43 | 50, 46 |
+| Maintainers, which decrypt them for the scrub | 47, 49 | 56, 51 |
+| Acceptors, which did not change | 294, 337 | 334, 316 |
+| All ten nodes | 1,049, 1,162 | 1,161, 1,106 |
+
+| 5,000 writes/s and 1,000 reads/s, `perf` samples, one run each | before | after |
+|---|--:|--:|
+| Flushers | 3,204 | 3,432 |
+| Maintainers | 7,726 | 7,605 |
+| Saving the index | 530 | 410 |
+| Merging it | 330 | 369 |
+| All ten nodes, about | 80,000 | 82,000 |
+
+Held against the acceptors, the first comes to about 10 µs a write, or 0.9%. A batch has only six writes there, and each pays for its key. In the second the four rows together rose by 26 samples.
+The peak was not measured, nor an index that is larger than its cache, where each block that is read is also decrypted, nor `shamir`, which pays a key and a copy for each value.
+
+## What went wrong
+
+- The simulator's oracle compared value files byte for byte, and so called every keeper with `shamir` incomplete. It now requires the key to be encrypted.
+- A test of erasure counted on the library's moment of merging: it expected three dead keys to be still in the index.
+- `promise-check` used the keepers' clear files as the control of its search. It would have stopped judging that promise, and not failed.
+- Two tests of passing shortages set a quota by a node's file. Once [only committed limits cost history](slips.md) they could no longer fail, so they now commit it.

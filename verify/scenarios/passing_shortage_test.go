@@ -3,6 +3,11 @@ package scenarios
 import (
 	"context"
 	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -24,6 +29,7 @@ func TestAPassingShortageOfSpaceCostsNoHistory(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			run(t, trial.Options{Load: load.Light}, func(t *trial.Trial) {
 				t.Load.Stop()
+				commitTinyQuota(t)
 				keeper, key := t.Keepers()[0], t.Partitions[0]+"chart"
 				var first int64
 				t.Insist(func(ctx context.Context) error {
@@ -63,6 +69,7 @@ func TestAPassingShortageOfSpaceCostsNoHistory(t *testing.T) {
 func TestALongShortageDoesNotMakeAPassingOneCostHistory(t *testing.T) {
 	run(t, trial.Options{Load: load.Light}, func(t *trial.Trial) {
 		t.Load.Stop()
+		commitTinyQuota(t)
 		keeper, key := t.Keepers()[0], t.Partitions[0]+"chart"
 		restartWith := func(nodes cluster.Nodes, quota string) {
 			t.Inflict(trial.Kill, nodes)
@@ -106,4 +113,23 @@ func TestALongShortageDoesNotMakeAPassingOneCostHistory(t *testing.T) {
 		})
 		t.Abandon()
 	})
+}
+
+// commitTinyQuota lets such a quota cost history. Each node's file is then as new as the commit, so a
+// node runs by that quota only once it is retuned to it.
+func commitTinyQuota(t *trial.Trial) {
+	edit := func(path string, change func(string) string) {
+		text, err := os.ReadFile(path)
+		t.Must(errors.Join(err, os.WriteFile(path, []byte(change(string(text))), 0o644)))
+	}
+	edit(t.Config(), func(text string) string {
+		return strings.Replace(text, "[tuning]\n", "[tuning]\nquota_bytes = '1KiB'\n", 1)
+	})
+	output, err := exec.Command(cluster.Binary(), "apply", "--yes", "--config", t.Config()).CombinedOutput()
+	t.Require(err == nil && strings.Contains(string(output), "1KiB"), "apply (%v): %s", err, output)
+	for _, node := range t.Nodes {
+		edit(filepath.Join(t.Dir, node.Name+".toml"), func(text string) string {
+			return "version = 1\n" + regexp.MustCompile(`(?m)^version = 0\n`).ReplaceAllString(text, "")
+		})
+	}
 }

@@ -313,8 +313,8 @@ impl Keeper {
                     self.writes.handle_outcome(ballot, request_id, outcome, now, &mut self.out);
                 }
             }
-            (Message::Taken(ballot, request_ids, queued), _) => {
-                self.writes.handle_taken(ballot, &request_ids, queued, now);
+            (Message::Taken(ballot, request_ids, wait), _) => {
+                self.writes.handle_taken(ballot, &request_ids, wait, now);
             }
             (Message::Reconnected, _) => {
                 self.writes.expect_losses(from, now + self.settings.tuning.election_timeout);

@@ -52,8 +52,8 @@ pub enum Message {
     /// Those that the sender has, of the ones in this range that were asked for.
     Values(Ask, Range<Address>, Vec<Value>),
     /// The term of this ballot has taken these writes from its queue.
-    /// The last had waited there for so long.
-    Taken(Ballot, Vec<RequestId>, Duration),
+    /// The wait is that of the last.
+    Taken(Ballot, Vec<RequestId>, Wait),
     /// The feed has been sent up to `end`. It travels behind it, so whatever has not come was lost.
     Fed {
         subscription: u64,
@@ -71,6 +71,13 @@ pub type Ask = Duration;
 /// Names one request of a client. A keeper never repeats one, even across restarts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RequestId(pub u64);
+
+/// A write's time in the leader's queue, and how much of all keepers' writes was taken in it.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Wait {
+    pub time: Duration,
+    pub taken_bytes: u64,
+}
 
 /// Why a client's request got no answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -15,8 +15,10 @@ use crate::quota::SMALL_BYTES_MAX;
 /// A connection imports if the keeper holds this many of its writes, or it has this much in large ones.
 const WRITES_MIN: usize = 128;
 const LARGE_BYTES_MIN: usize = 2 << 20;
-/// What must be left of a large write's deadline. With less, its caller is better off told.
+/// With less left of its deadline, a caller is better off told: at once of a large write, and of
+/// a small one after a short wait.
 const TIME_TO_SPARE: Duration = Duration::from_secs(12);
+const SHORT_WAIT: Duration = Duration::from_secs(1);
 /// A write is offered again at least this often, and for so long at most.
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_TIME: Duration = Duration::from_secs(60);
@@ -55,7 +57,7 @@ impl Importer {
     ) -> Result<T, Refusal> {
         let large = (bytes > SMALL_BYTES_MAX).then(|| Counted::new(&self.large_bytes, bytes));
         let is_bulk = || large.is_some() && self.large_bytes.load(Relaxed) >= LARGE_BYTES_MIN;
-        let (mut was_bulk, mut refused_at) = (is_bulk(), None);
+        let (mut was_bulk, began) = (is_bulk(), Instant::now());
         loop {
             let at_keeper = Counted::new(&self.at_keeper, 1);
             match write().await {
@@ -69,9 +71,13 @@ impl Importer {
             }
             let now = Instant::now();
             was_bulk |= is_bulk();
-            let waits = was_bulk && deadline.is_none_or(|at| at > now + TIME_TO_SPARE)
-                || self.at_keeper.load(Relaxed) >= WRITES_MIN;
-            if !waits || now - *refused_at.get_or_insert(now) > RETRY_TIME {
+            let has_many = self.at_keeper.load(Relaxed) >= WRITES_MIN;
+            let waited = now - began;
+            let waits = match deadline.is_none_or(|at| at > now + TIME_TO_SPARE) {
+                true => (was_bulk || has_many) && waited < RETRY_TIME,
+                false => has_many && waited < SHORT_WAIT,
+            };
+            if !waits {
                 return Err(Refusal::Busy);
             }
             has_begun.store(false, Relaxed);
@@ -103,9 +109,11 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn only_an_import_waits_and_with_large_writes_only_if_it_has_the_time() {
+    async fn only_an_import_waits_and_for_long_only_if_it_has_the_time() {
         assert_eq!(refused(100, 8 << 10, 50, 60).await, 50);
-        assert_eq!(refused(2000, 8 << 10, 200, 5).await, 0);
+        assert_eq!(refused(2000, 8 << 10, 200, 60).await, 0);
+        assert_eq!(refused(800, 8 << 10, 200, 5).await, 0);
+        assert!(refused(2000, 8 << 10, 200, 5).await > 0);
         assert_eq!(refused(8, 1 << 20, 1, 60).await, 0);
         assert_eq!(refused(8, 1 << 20, 1, 5).await, 7);
     }

@@ -16,6 +16,8 @@ const BYTES_MAX: usize = 256 << 20;
 pub(super) struct Budget {
     bytes: f64,
     bytes_min: usize,
+    /// It never grows past so many times what a round trip has carried.
+    growth_max: f64,
     request_timeout: Duration,
     /// The least round trip since the way last grew longer.
     quickest: Duration,
@@ -32,13 +34,16 @@ pub(super) struct Sample {
     pub bytes: usize,
     /// Nothing was under way before it.
     pub was_alone: bool,
+    /// Above 1 by as much as others that share the way got more of it.
+    pub shortfall: f64,
 }
 
 impl Budget {
-    pub fn new(bytes_min: usize, tuning: &Tuning) -> Self {
+    pub fn new(bytes_min: usize, growth_max: f64, tuning: &Tuning) -> Self {
         Self {
             bytes: BYTES_AT_FIRST as f64,
             bytes_min,
+            growth_max,
             request_timeout: tuning.request_timeout,
             quickest: tuning.request_timeout / 20,
             on_time_at: Duration::ZERO,
@@ -62,7 +67,11 @@ impl Budget {
         self.aim().max(self.quickest + self.request_timeout / 20)
     }
 
-    pub fn observe(&mut self, Sample { took, queued, bytes, was_alone }: Sample, now: Duration) {
+    pub fn observe(
+        &mut self,
+        Sample { took, queued, bytes, was_alone, shortfall }: Sample,
+        now: Duration,
+    ) {
         let way = took.saturating_sub(queued);
         self.quickest = self.quickest.min(way);
         // What is late with little under way has met a longer way, and not a queue. One large write
@@ -78,10 +87,11 @@ impl Budget {
             // The less these bytes were delayed, the more the way can carry. So a burst from idle has
             // its budget after one round trip, where doubling would take four.
             let headroom = (aim - self.quickest).div_duration_f64(tick.max(took - self.quickest));
-            self.bytes = self.bytes.max(carried_in(self.horizon()).min(bytes as f64 * headroom));
+            let guess = bytes as f64 * headroom.min(self.growth_max);
+            self.bytes = self.bytes.max(carried_in(self.horizon()).min(guess));
             self.on_time_at = now;
         } else if now - self.on_time_at > aim {
-            self.bytes = self.bytes.min(carried_in(aim));
+            self.bytes = self.bytes.min(carried_in(aim)) * shortfall;
         }
         self.bytes = self.bytes.clamp(self.bytes_min as f64, BYTES_MAX as f64);
     }
@@ -102,24 +112,30 @@ mod tests {
 
     const MS: Duration = Duration::from_millis(1);
 
-    /// Clients use the whole budget, up to 64 MB.
-    struct Path(Budget, Duration);
+    /// Clients use the whole budget, up to 64 MB. With it go the time, and the size of their writes.
+    struct Path(Budget, Duration, usize);
 
     impl Path {
         fn new() -> Self {
-            Self(Budget::new(128 << 10, &Tuning::default()), Duration::ZERO)
+            Self(Budget::new(128 << 10, f64::INFINITY, &Tuning::default()), Duration::ZERO, 1)
         }
 
         /// Returns how long the last round trip took.
         fn run(&mut self, trips: usize, delay: Duration, megabytes_per_second: f64) -> Duration {
             let mut took = delay;
             for _ in 0..trips {
-                let bytes = self.0.bytes().min(64_000_000);
+                let bytes = self.0.bytes().min(64_000_000).next_multiple_of(self.2);
                 let busy = Duration::from_secs_f64(bytes as f64 / 1e6 / megabytes_per_second);
                 took = delay.max(busy);
                 self.1 += took;
                 self.0.observe(
-                    Sample { took, queued: Duration::ZERO, bytes, was_alone: false },
+                    Sample {
+                        took,
+                        queued: Duration::ZERO,
+                        bytes,
+                        was_alone: bytes == self.2,
+                        shortfall: 1.0,
+                    },
                     self.1,
                 );
             }
@@ -138,8 +154,12 @@ mod tests {
 
     #[test]
     fn a_slow_disk_is_never_given_seconds_of_work() {
-        let mut path = Path::new();
-        assert!((0..100).all(|_| path.run(1, 25 * MS, 1.0) < 1100 * MS));
+        for bytes_per_write in [100, 8 << 10, 60 << 10, 300 << 10, 1 << 20, 1500 << 10] {
+            let mut path = Path::new();
+            path.2 = bytes_per_write;
+            let longest = (0..100).map(|_| path.run(1, 25 * MS, 1.0)).max().unwrap();
+            assert!(longest < 1600 * MS, "writes of {bytes_per_write} bytes took {longest:?}");
+        }
     }
 
     #[test]
@@ -155,5 +175,11 @@ mod tests {
         path.run(5, 25 * MS, 5000.0);
         (0..200).for_each(|step| path.0.fade(0, step * 25 * MS));
         assert_eq!(path.0.bytes() >> 20, 1);
+
+        path.run(1, 25 * MS, 0.2);
+        (200..400).for_each(|step| path.0.fade(128 << 10, step * 25 * MS));
+        assert_eq!(path.0.bytes(), 128 << 10);
+        (400..600).for_each(|step| path.0.fade(0, step * 25 * MS));
+        assert!(path.0.bytes() > 1_000_000);
     }
 }

@@ -38,7 +38,7 @@ struct Run {
 
 impl Window {
     pub fn new(tuning: &Tuning) -> Self {
-        let budget = Budget::new(WINDOW_BYTES_MIN, tuning);
+        let budget = Budget::new(WINDOW_BYTES_MIN, f64::INFINITY, tuning);
         Self { quickest_commit: budget.horizon(), budget, runs: VecDeque::new() }
     }
 
@@ -92,7 +92,10 @@ impl Window {
         while let Some(run) = self.runs.pop_front_if(|run| run.end <= committed) {
             let (took, bytes, was_alone) = (now - run.proposed_at, run.bytes_ahead, run.was_alone);
             self.quickest_commit = self.quickest_commit.min(took);
-            self.budget.observe(Sample { took, queued: Duration::ZERO, bytes, was_alone }, now);
+            self.budget.observe(
+                Sample { took, queued: Duration::ZERO, bytes, was_alone, shortfall: 1.0 },
+                now,
+            );
         }
     }
 

@@ -21,7 +21,7 @@ use paxos::{Ballot, DealingId, KeeperId, Slot};
 use super::congestion::Congestion;
 use crate::flow::{Credit, HeldBytes, Overload, Queue, Ticket, Waiting};
 use crate::log::Log;
-use crate::messages::{MESSAGE_BYTES, Message, Outcome, Refusal, RequestId, Write, fill};
+use crate::messages::{MESSAGE_BYTES, Message, Outcome, Refusal, RequestId, Wait, Write, fill};
 use crate::outbox::{Outbox, Output};
 use crate::settings::Settings;
 use crate::status::Flow;
@@ -131,12 +131,12 @@ impl Writes {
         &mut self,
         by: Ballot,
         request_ids: &[RequestId],
-        queued: Duration,
+        wait: Wait,
         now: Duration,
     ) {
         if by == self.latest.ballot {
             let ticket = |id| self.sent.get_mut(id).filter(|it| it.to == by)?.ticket.take();
-            self.latest.credit.handle_taken(request_ids.iter().filter_map(ticket), queued, now);
+            self.latest.credit.handle_taken(request_ids.iter().filter_map(ticket), wait, now);
         }
     }
 

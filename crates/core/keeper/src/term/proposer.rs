@@ -135,6 +135,7 @@ impl Proposer {
                     write,
                     client_id,
                     arrived_at: cx.now,
+                    taken_before: self.taken.bytes,
                     deadline,
                     stage: Stage::Untried,
                     wanted: Default::default(),

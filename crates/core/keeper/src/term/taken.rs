@@ -1,21 +1,22 @@
 //! [`Taken`] tells keepers which of their writes have left the queue, which returns their credit.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use paxos::{Ballot, KeeperId};
 
 use super::context::Context;
 use super::write_queue::{Queued, Stage};
 use crate::flow::CREDIT_BYTES_MIN;
-use crate::messages::{Message, RequestId};
+use crate::messages::{Message, RequestId, Wait};
 
 /// Less than this leaves a keeper some of its least credit, so outcomes tell it soon enough.
 const UNTOLD_BYTES_MAX: usize = CREDIT_BYTES_MIN * 3 / 4;
 
 #[derive(Default)]
 pub(super) struct Taken {
-    untold: BTreeMap<KeeperId, (Vec<RequestId>, usize, Duration)>,
+    untold: BTreeMap<KeeperId, (Vec<RequestId>, usize, Wait)>,
+    /// In this term.
+    pub bytes: u64,
 }
 
 impl Taken {
@@ -25,7 +26,11 @@ impl Taken {
             let (request_ids, bytes, waited) = self.untold.entry(queued.from).or_default();
             request_ids.push(queued.write.request_id);
             *bytes += queued.write.weight();
-            *waited = cx.now - queued.arrived_at;
+            self.bytes += queued.write.weight() as u64;
+            *waited = Wait {
+                time: cx.now - queued.arrived_at,
+                taken_bytes: self.bytes - queued.taken_before,
+            };
         }
         for (to, (request_ids, _, waited)) in
             self.untold.extract_if(.., |_, it| it.1 >= UNTOLD_BYTES_MAX)

@@ -588,10 +588,12 @@ fn status_names_the_cause_for_as_long_as_writes_are_refused() {
 
 #[test]
 fn status_tells_of_a_burst_that_was_refused() {
-    let mut story = calm(Tuning { queue_bytes: 2000, ..Tuning::default() }, |_| {});
+    let mut story =
+        calm(Tuning { queue_bytes: 2000, window_bytes: 2000, ..Tuning::default() }, |_| {});
     story.require_service("the first start");
     story.wait(5 * SECOND);
-    (0..20).for_each(|_| story.world.call(0, true));
+    // The keeper has memory for 30.
+    (0..50).for_each(|_| story.world.call(0, true));
     story.wait(SECOND);
     assert_eq!(story.statuses().next().unwrap().refusing, Some(Trouble::Overload));
     story.wait(3 * SECOND);

@@ -114,6 +114,15 @@ func (c *Cluster) AwaitInService(nodes Nodes) error {
 	})
 }
 
+// RequireWholeLeader fails unless a keeper leads that lacks no value.
+func (c *Cluster) RequireWholeLeader() error {
+	report, err := c.survey()
+	if err == nil && (len(report.status().leaders(c.Keepers())) == 0 || !report.leadersAreWhole()) {
+		return fmt.Errorf("no leader has all values: %v", report.status())
+	}
+	return err
+}
+
 func (s survey) leadersAreWhole() bool {
 	for _, node := range s.Nodes {
 		if node.State == "leader" && node.PercentDone != nil {

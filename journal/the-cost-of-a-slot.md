@@ -83,6 +83,7 @@ So at a light load nearly all of the gain is the first change's.
 
 - We counted 42 copies of each byte, and expected them to be the cost. Most never leave the first cache.
 - We expected a wake-up saved to be 80 µs saved. But that time is the message's work, which is done on some thread either way. Only a message that is never sent saves it.
+- We took the simulator's seeds for a test of gathering. With a panic in its place, the first 100 seeds passed, since their acceptors are all equally far. A script now loses the leader and two acceptors while shares wait.
 
 ## What is left
 

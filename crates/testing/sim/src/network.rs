@@ -33,6 +33,8 @@ pub struct Network {
     pub starved: Vec<KeeperId>,
     /// The largest page of values that any keeper has asked another for.
     pub asked_bytes_max: u32,
+    /// How many each acceptor has been sent.
+    pub accepts: BTreeMap<AcceptorId, usize>,
     /// Added to all that is sent to this keeper by another.
     pub distant_keeper: Option<(KeeperId, Duration)>,
     pub uplinks: BTreeMap<Node, Uplink>,
@@ -90,6 +92,7 @@ impl Network {
             drops_releases: false,
             starved: Vec::new(),
             asked_bytes_max: 0,
+            accepts: BTreeMap::new(),
             distant_keeper: None,
             uplinks: BTreeMap::new(),
             downlinks: BTreeMap::new(),
@@ -194,6 +197,9 @@ impl Context {
                 return;
             }
             self.network.entries_appended += append.entries.len();
+        }
+        if let Packet::Request(_, to, Request::Accept(..)) = packet {
+            *self.network.accepts.entry(to).or_default() += 1;
         }
         if self.network.drops_releases
             && matches!(packet, Packet::Request(_, _, Request::Release(..)))

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use config::Tuning;
 use keeper::Input;
-use paxos::KeeperId;
+use paxos::{AcceptorId, KeeperId};
 
 use super::Story;
 use super::scripts::{MS, calm};
 use crate::context::Node;
 use crate::hosts::KeeperHost;
-use crate::network::Cut;
+use crate::network::{Cut, Uplink};
 use crate::oracle::Operation;
 
 /// An election timeout of 700 ms, and a few round trips.
@@ -25,6 +25,32 @@ fn the_standbys_clients_only_wait_when_the_leader_dies() {
         story.lose(leader);
         story.put_at(&standbys, 1500 * MS);
         story.expect_all_saved(&standbys);
+    }
+}
+
+#[test]
+fn nothing_is_lost_with_the_leader_and_two_acceptors_while_shares_gather() {
+    for (round, lost) in (0..).zip([[1, 2], [3, 4], [5, 6], [5, 7]].repeat(3)) {
+        let (mut story, [leader, standbys @ ..]) = settled(Tuning::default());
+        story.world.cx.scenario.latency = MS / 4;
+        for (number, round_trip) in (1..).zip([0, 2, 10, 10, 20, 20, 35]) {
+            let link = Uplink { delay: round_trip * MS, ..Uplink::default() };
+            story.world.cx.network.downlinks.insert(Node::Acceptor(AcceptorId(number)), link);
+        }
+        story.put_at(&standbys, 300 * MS);
+        story.world.cx.network.accepts.clear();
+        story.put_at(&standbys, (200 + 4 * round) * MS);
+        let [nearest, fifth] = [1, 5].map(|it| story.world.cx.network.accepts[&AcceptorId(it)]);
+        assert!(nearest * 3 < fifth * 2, "they were sent {nearest} and {fifth} Accepts");
+
+        story.lose(leader);
+        for node in lost.map(|number| Node::Acceptor(AcceptorId(number))) {
+            story.world.condemned.push(node);
+            story.world.kill(node);
+        }
+        story.put_at(&standbys, 1500 * MS);
+        story.expect_all_saved(&standbys);
+        story.lose_every_keeper();
     }
 }
 

@@ -1,6 +1,6 @@
 //! A stranger's TLS handshake, with bounds on what it may send.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::io::{self, ErrorKind, IoSlice};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::pin::Pin;
@@ -24,9 +24,12 @@ const HANDSHAKE: Amount = Amount { bytes: 40 << 10, records: 96 };
 /// A record's type, version and length.
 const HEADER_BYTES: usize = 5;
 
+/// Several streams of a link may each have bytes unread at once.
+const SPARE_BUFFERS_MAX: usize = 8;
+
 thread_local! {
     /// Lent to one socket after another, and so still in the processor's cache.
-    static SPARE_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+    static SPARE_BUFFERS: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
 }
 
 /// A socket that reads ahead, though not for a stranger.
@@ -131,7 +134,7 @@ impl AsyncRead for Buffered {
         }
         let mut polled = Poll::Ready(Ok(()));
         if unread.start == unread.end {
-            *buffer = SPARE_BUFFER.take();
+            *buffer = SPARE_BUFFERS.with_borrow_mut(Vec::pop).unwrap_or_default();
             buffer.resize(buffer.len().max(*buffer_bytes), 0);
             let mut ahead = ReadBuf::new(&mut buffer[..*buffer_bytes]);
             polled = Pin::new(socket).poll_read(cx, &mut ahead);
@@ -141,7 +144,10 @@ impl AsyncRead for Buffered {
         buf.put_slice(&buffer[unread.start..][..length]);
         unread.start += length;
         if unread.start == unread.end {
-            SPARE_BUFFER.set(std::mem::take(buffer));
+            SPARE_BUFFERS.with_borrow_mut(|spares| {
+                spares.truncate(SPARE_BUFFERS_MAX - 1);
+                spares.push(std::mem::take(buffer));
+            });
         }
         polled
     }

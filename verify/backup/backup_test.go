@@ -141,8 +141,12 @@ func TestDamageIsNamedAndNoClientSeesAPartialRestore(t *testing.T) {
 	s.admit(0, 5)
 	v.backUp(s).succeeds(upToDate)
 	right, at := s.records(""), quietMoment()
+	must(t, os.CopyFS(v.place+".old", os.DirFS(v.place)))
 	s.admit(5, 10)
 	v.backUp(s).succeeds(upToDate)
+	must(t, os.RemoveAll(v.place))
+	must(t, os.Rename(v.place+".old", v.place))
+	v.backUp(s).succeeds("has gone back to an older state")
 
 	stranger := v
 	stranger.key = v.place + "/key"

@@ -109,6 +109,7 @@ func TestAllMachinesAreLostAndTheBackupAloneBringsEverythingBack(t *testing.T) {
 	}
 	v.backUp(s).fails("another cluster")
 
+	v.restore(s, "--prefix=ward/").fails("from another cluster")
 	v.restore(s, "--prefix=ward/", "--at", busyAt, "--yes").succeeds("Restored")
 	limit, _ := time.Parse(time.RFC3339Nano, busyAt)
 	for i := range clerks {

@@ -20,6 +20,8 @@ use crate::{Entry, Place, Refusal, Say};
 const HEAD: &str = "head";
 pub const ENTRIES: &str = "entries";
 pub const ENTRIES_PER_FOLDER: u64 = 10_000;
+/// Two of the longest keys for each of 500 packs, which is 4 GB in a second.
+const ENTRY_BYTES_MAX: u64 = 32 << 20;
 const ENTRIES_AT_ONCE: usize = 64;
 
 #[derive(Clone)]
@@ -203,10 +205,15 @@ impl Archive {
     }
 
     async fn get<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
-        match async { self.store.get(&name.into()).await?.bytes().await }.await {
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            sealed => self.decode(name, sealed.with_context(|| self.cannot_read(name))?).map(Some),
-        }
+        let sealed = match self.store.get(&name.into()).await {
+            Ok(found) if found.meta.size > ENTRY_BYTES_MAX => {
+                return Err(self.blame(Refusal::Damaged, name));
+            }
+            Ok(found) => found.bytes().await,
+            Err(object_store::Error::NotFound { .. }) => return Ok(None),
+            Err(error) => Err(error),
+        };
+        self.decode(name, sealed.with_context(|| self.cannot_read(name))?).map(Some)
     }
 
     fn encode(&self, name: &str, contents: &impl Serialize) -> Result<Vec<u8>> {

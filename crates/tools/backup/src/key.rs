@@ -63,8 +63,7 @@ impl Key {
         parts: impl IntoIterator<Item = &'a [u8]>,
         to: &mut Vec<u8>,
     ) {
-        let salt = rand::random::<[u8; SALT_BYTES]>();
-        let header = [MAGIC, &[FORMAT], &self.check, &salt].concat();
+        let header = self.header(&rand::random::<[u8; SALT_BYTES]>());
         to.extend_from_slice(&header);
         let start = to.len();
         parts.into_iter().for_each(|part| to.extend_from_slice(part));
@@ -74,17 +73,24 @@ impl Key {
     }
 
     pub fn open(&self, name: &str, sealed: Bytes) -> Result<Bytes, Flaw> {
-        match sealed.get(..HEADER_BYTES).and_then(|header| header.strip_prefix(MAGIC)) {
-            Some([FORMAT, rest @ ..]) if rest.starts_with(&self.check) => {}
-            Some([FORMAT, ..]) => return Err(Refusal::OtherKey),
-            Some(_) => return Err(Refusal::LaterFormat),
-            None => return Err(Refusal::Damaged),
+        if sealed.len() < SEAL_BYTES || !sealed.starts_with(MAGIC) {
+            return Err(Refusal::Damaged);
         }
         let mut contents = BytesMut::from(sealed);
-        let cipher = self.cipher(&contents.split_to(HEADER_BYTES), name);
-        let opened = cipher.open_in_place(nonce(), Aad::empty(), &mut contents);
-        let length = opened.or(Err(Refusal::Damaged as Flaw))?.len();
-        Ok(contents.freeze().slice(..length))
+        let found = contents.split_to(HEADER_BYTES);
+        // Tried with our own header, so that a changed byte there is known for damage.
+        let header = self.header(&found[HEADER_BYTES - SALT_BYTES..]);
+        let opened = self.cipher(&header, name).open_in_place(nonce(), Aad::empty(), &mut contents);
+        match (opened.map(|it| it.len()), found == header) {
+            (Ok(length), true) => Ok(contents.freeze().slice(..length)),
+            (Err(_), false) if found[MAGIC.len()] != FORMAT => Err(Refusal::LaterFormat),
+            (Err(_), false) => Err(Refusal::OtherKey),
+            _ => Err(Refusal::Damaged),
+        }
+    }
+
+    fn header(&self, salt: &[u8]) -> Vec<u8> {
+        [MAGIC, &[FORMAT], &self.check, salt].concat()
     }
 
     fn cipher(&self, header: &[u8], name: &str) -> LessSafeKey {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::TryStreamExt;
 use futures_util::future::try_join_all;
+use paxos::ClusterId;
 use tokio::time::sleep;
 
 use crate::archive::is_damage;
@@ -20,6 +21,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 pub struct Plan {
     pub(crate) archive: Archive,
     pub(crate) backup: Id,
+    /// The one that was backed up.
+    pub cluster: ClusterId,
     /// All that was acknowledged a moment before this time is restored.
     pub time: Time,
     /// Changes that are dated later are left out.
@@ -53,7 +56,14 @@ impl Plan {
         });
         let tops = try_join_all(tops).await?;
         let shards = gather(&archive, newest.oldest(), &tops, &times).await?;
-        Ok(Self { archive, backup: newest.backup, time, limit: at, shards })
+        Ok(Self {
+            archive,
+            backup: newest.backup,
+            cluster: ClusterId(newest.cluster),
+            time,
+            limit: at,
+            shards,
+        })
     }
 }
 

@@ -171,7 +171,10 @@ impl Writer {
     async fn begin(&mut self) -> Result<()> {
         let is_first_try = self.stored.borrow().is_none();
         self.draft = match is_first_try && self.archive.is_unused().await? {
-            true => Entry::first(self.cluster, self.revisions().await?),
+            true => {
+                (self.options.say)(format!("Beginning a new backup in {}.", self.archive.place));
+                Entry::first(self.cluster, self.revisions().await?)
+            }
             false => self.take_over().await?,
         };
         self.check_logs().await?;
@@ -193,12 +196,20 @@ impl Writer {
     async fn check_logs(&mut self) -> Result<()> {
         let note = self.note(None);
         let notes = try_join_all(self.sources.iter().map(|it| it.note_backup(note))).await?;
+        let ours = notes.iter().filter(|it| it.backup_id == note.backup_id);
+        let noted = ours.map(|it| Time(it.through_ms)).max();
         let revisions = self.revisions().await?;
         for ((shard, note), revision) in self.draft.shards.iter_mut().zip(notes).zip(revisions) {
             if is_of_another_log(note, shard.log_id) || revision < shard.revision {
                 bail!(Refusal::OtherCluster(self.archive.place.to_string()));
             }
             shard.log_id = note.log_id;
+        }
+        if let Some(time) = noted.filter(|&it| Some(it) > self.draft.spans.end()) {
+            (self.options.say)(format!(
+                "{} has gone back to an older state: it had reached {time}. Making up for that.",
+                self.archive.place
+            ));
         }
         Ok(())
     }
@@ -331,18 +342,19 @@ impl Writer {
     }
 
     fn note(&self, through: Option<Time>) -> BackupNote {
-        note(through, self.options.stale_after)
+        note(self.draft.backup, through, self.options.stale_after)
     }
 
     /// Tells the shards how far the backup reaches. One that does not hear shows it as stale.
     fn keep_noting(&self) -> impl Future<Output = Result<()>> + use<> {
         let (mut stored, sources) = (self.stored.subscribe(), self.sources.clone());
         let (stale_after, place) = (self.options.stale_after, self.archive.place.to_string());
+        let backup = self.draft.backup;
         let log_ids = Vec::from_iter(self.draft.shards.iter().map(|it| it.log_id));
         async move {
             loop {
                 stored.changed().await?;
-                let note = note(stored.borrow().and_then(|it| it.through), stale_after);
+                let note = note(backup, stored.borrow().and_then(|it| it.through), stale_after);
                 let told = join_all(sources.iter().map(|it| it.note_backup(note)));
                 let notes = timeout(WRITER_SILENCE, told).await.unwrap_or_default();
                 for (note, &log_id) in notes.into_iter().zip(&log_ids) {
@@ -379,7 +391,8 @@ fn is_of_another_log(note: BackupNote, log_id: u64) -> bool {
 }
 
 /// Without `through`, it only asks for the log's id. The random one counts if the log has none.
-fn note(through: Option<Time>, stale_after: Duration) -> BackupNote {
+fn note(backup: Id, through: Option<Time>, stale_after: Duration) -> BackupNote {
     let (through_ms, stale_ms) = through.map_or((0, 0), |it| (it.0, (it + stale_after).0));
-    BackupNote { log_id: rand::random_range(1..=u64::MAX), through_ms, stale_ms }
+    let backup_id = u128::from_be_bytes(backup) as u64;
+    BackupNote { log_id: rand::random_range(1..=u64::MAX), through_ms, stale_ms, backup_id }
 }

@@ -120,11 +120,15 @@ async fn an_earlier_time_outlives_damage_at_the_end() {
     let (time, archive) = (world.now, world.archive.clone());
     world.catch_up().await;
     let last = objects(&archive).await.into_iter().rfind(|it| it.0.starts_with("entries")).unwrap();
-    archive.put(&last.0, Vec::new()).await.unwrap();
-    assert!(restored(&archive, None, "").await.is_err());
-    assert!(restored(&archive, Some(world.now), "").await.is_err());
-    let right = expected(&world, [time].into_iter(), "");
-    assert!(restored(&archive, Some(time), "").await.unwrap() == right);
+    for place in 0..last.1.len() {
+        let mut flipped = last.1.to_vec();
+        flipped[place] ^= 1;
+        archive.put(&last.0, flipped).await.unwrap();
+        assert!(restored(&archive, None, "").await.is_err());
+        assert!(restored(&archive, Some(world.now), "").await.is_err());
+        let right = expected(&world, [time].into_iter(), "");
+        assert!(restored(&archive, Some(time), "").await.unwrap() == right);
+    }
 }
 
 #[tokio::test]

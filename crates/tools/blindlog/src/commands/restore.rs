@@ -30,7 +30,7 @@ pub struct Args {
     /// Make only the keys that begin with this what they were, such as patient/7/
     #[arg(long, value_parser = NonEmptyStringValueParser::new())]
     prefix: Option<String>,
-    /// Do not ask before overwriting or deleting records under the prefix
+    /// Do not ask before overwriting or deleting records under the prefix, or using another cluster's
     #[arg(long, short)]
     yes: bool,
 }
@@ -38,13 +38,13 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let cluster = Cluster::load(&args.config)?;
     let plan = Plan::make(Archive::open(args.from, &args.key_file).await?, args.at).await?;
-    let time = plan.time;
+    let (time, origin) = (plan.time, plan.cluster);
     let Some(prefix) = args.prefix else {
         let (records, revision) = backup::restore_all(&plan, &cluster, say).await?;
         let records = counted(records as usize, "record");
         say(format!(
-            "Restored {records} as of {time}. The cluster is open to clients, at revision \
-             {revision}.\nBegin a new backup of it, in another place."
+            "Restored {records} of cluster {origin} as of {time}. The cluster is open to clients, \
+             at revision {revision}.\nBegin a new backup of it, in another place."
         ));
         return Ok(());
     };
@@ -56,11 +56,15 @@ pub async fn run(args: Args) -> Result<()> {
         "nothing was changed: the backup has no record under {prefix:?} as of {time}. Check the \
          prefix, or give an earlier --at"
     );
+    // A provider could swap two backups that share a key.
+    let is_foreign = origin != cluster.id;
+    let source =
+        if is_foreign { format!(" from another cluster, {origin},") } else { String::new() };
     let summary = format!(
-        "{prefix:?} as of {time}: {absent} brought back, {changed} overwritten, {newer} deleted \
-         and {unchanged} unchanged"
+        "{prefix:?}{source} as of {time}: {absent} brought back, {changed} overwritten, {newer} \
+         deleted and {unchanged} unchanged"
     );
-    if changed + newer > 0 && !args.yes {
+    if (changed + newer > 0 || is_foreign) && !args.yes {
         ensure!(
             stdin().is_terminal(),
             "nothing was changed. This would restore {summary}. If that is meant, add --yes"

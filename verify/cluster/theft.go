@@ -5,6 +5,7 @@ package cluster
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io/fs"
@@ -12,6 +13,9 @@ import (
 	"os"
 	"path/filepath"
 )
+
+// ErrNothingToFind means that the folder showed nothing, but its control failed too.
+var ErrNothingToFind = errors.New("not found even with the disk key")
 
 // CheckEncrypted searches every byte and name in a keeper's folder for the marks, and for any key that
 // opens one of its values. As a control, the same search must find them all once it is given the disk key.
@@ -25,14 +29,17 @@ func CheckEncrypted(folder string, marks ...string) error {
 	for _, mark := range marks {
 		if bytes.Contains(stolen, []byte(mark)) {
 			return fmt.Errorf("%q can be read in %s", mark, folder)
-		} else if !bytes.Contains(decrypted, []byte(mark)) {
-			return fmt.Errorf("%q is not found in %s even with the disk key", mark, folder)
 		}
 	}
 	if holdsAValuesKey(stolen) {
 		return fmt.Errorf("a value's key can be read in %s", folder)
 	} else if !holdsAValuesKey(decrypted) {
-		return fmt.Errorf("no value's key is found in %s even with the disk key", folder)
+		return fmt.Errorf("a value's key in %s: %w", folder, ErrNothingToFind)
+	}
+	for _, mark := range marks {
+		if !bytes.Contains(decrypted, []byte(mark)) {
+			return fmt.Errorf("%q in %s: %w", mark, folder, ErrNothingToFind)
+		}
 	}
 	return nil
 }

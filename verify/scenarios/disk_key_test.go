@@ -34,6 +34,7 @@ func TestAStolenKeepersDiskShowsNothing(t *testing.T) {
 				t.AwaitFullPass(t.Keepers())
 				t.Survive(trial.Wipe, cluster.Nodes{leader})
 				t.Load.Stop()
+				t.ReadBack(t.Keepers())
 				t.Must(t.AwaitHealthy())
 				t.Inflict(trial.Kill, t.Keepers())
 				for _, keeper := range t.Keepers() {
@@ -92,16 +93,17 @@ func TestOnlyTheRightDiskKeyStartsAKeeperAndNoOtherHarmsIt(t *testing.T) {
 	opens()
 
 	// First the file gets a new key, and then a command does.
-	rotate := func(flags ...string) {
+	rotate := func(flags ...string) error {
 		arguments := append([]string{"disk-key", "rotate", "--config", c.Config(), "--node", keeper.Name}, flags...)
 		if output, err := exec.Command(cluster.Binary(), arguments...).CombinedOutput(); err != nil {
-			t.Fatalf("%v: %s", err, output)
+			return fmt.Errorf("%w: %s", err, output)
 		}
+		return nil
 	}
-	rotate()
+	must(t, rotate())
 	refuses("gives another key", "--disk-key-file", elsewhere)
 	opens()
-	rotate("--disk-key-command", "echo "+another+"; cat "+key)
+	must(t, rotate("--disk-key-command", "echo "+another+"; cat "+key))
 	refuses("gives another key")
 	opens("--disk-key-command", "echo "+another)
 	if refills() > 0 {
@@ -112,6 +114,9 @@ func TestOnlyTheRightDiskKeyStartsAKeeperAndNoOtherHarmsIt(t *testing.T) {
 	victim.Kill()
 	keyrings, _ := filepath.Glob(filepath.Join(keeper.Data(), "*.keyring"))
 	must(t, os.Truncate(keyrings[0], 60))
+	if err := rotate("--disk-key-command", "cat "+key+"; echo "+another); !strings.Contains(fmt.Sprint(err), "Nothing was changed") {
+		t.Fatalf("a rotten keyring was rotated (%v)", err)
+	}
 	if opens(keeper.Flags...); refills() != 1 {
 		t.Fatalf("a rotten keyring took %d refills", refills())
 	}

@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"encoding/json"
+	"errors"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -33,11 +34,24 @@ func TestOldFilesAreEncryptedUnasked(t *testing.T) {
 			}
 		}
 		c.End(syscall.SIGKILL, Nodes...)
-		for _, keeper := range Keepers {
-			c.must(cluster.CheckEncrypted(c.Data(keeper), marks...))
-		}
 		if left := oldFiles(); len(left) > 0 {
 			c.Fatal("still in the clear:", left)
+		}
+		for _, keeper := range Keepers {
+			if err := cluster.CheckEncrypted(c.Data(keeper), marks...); !errors.Is(err, cluster.ErrNothingToFind) {
+				c.must(err)
+			}
+		}
+		for _, keeper := range Keepers {
+			// A standby that starts late misses the first pass over the headers, and may just have started over.
+			err := cluster.CheckEncrypted(c.Data(keeper), marks...)
+			for tries := 0; errors.Is(err, cluster.ErrNothingToFind) && tries < 3; tries++ {
+				c.serve(Nodes...)
+				c.check(keeper)
+				c.End(syscall.SIGKILL, Nodes...)
+				err = cluster.CheckEncrypted(c.Data(keeper), marks...)
+			}
+			c.must(err)
 		}
 		c.serve(Nodes...)
 		c.check(Keepers...)

@@ -70,7 +70,7 @@ impl Ballast {
     /// Tries a small `change` again, with twice as much given up each time, while the disk is too full
     /// for it. On btrfs, and on XFS beside a copy that shares its blocks, even overwriting takes space.
     /// Both also refuse writes while they report some as free. See `journal/file-systems.md`.
-    pub(crate) fn spend_on<T>(&self, change: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    pub fn spend_on<T>(&self, change: impl Fn() -> io::Result<T>) -> io::Result<T> {
         let mut step_bytes = FIRST_STEP_BYTES;
         loop {
             match change() {

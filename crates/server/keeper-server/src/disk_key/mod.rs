@@ -59,6 +59,14 @@ pub fn rotate(cluster: &Cluster, keeper: &str, source: &Source) -> Result<()> {
     let Some(folder) = folder.filter(|it| it.keyrings().is_ok_and(|all| !all.is_empty())) else {
         bail!("{} has no keyring. Run this where {keeper} runs", path.display());
     };
+    for key in source.read()?.iter() {
+        let keyring = folder.keyring_under(key);
+        ensure!(
+            !keyring.exists() || !read_keyring(&keyring, key)?.is_empty(),
+            "{} is damaged. Nothing was changed. Restart {keeper}, which then refills its folder",
+            keyring.display()
+        );
+    }
     let (_, has_moved) = folder.open(source, &[])?;
     let Some(file) = source.path() else {
         ensure!(has_moved, "{source} must give the new key, and the present one on a second line");
@@ -156,10 +164,13 @@ impl<'a> Folder<'a> {
             _ = fchown(&file, Some(owner), None);
             file.as_file_mut().write_all(bytes)?;
             file.as_file().sync_all()?;
-            file.persist(&path).map_err(io::Error::from)?;
-            Ok(folders::sync(parent)?)
+            file.persist(&path)?;
+            folders::sync(parent)
         };
-        await_space(write).with_context(|| format!("cannot write {}", path.display()))
+        // A keeper that is upgraded on a full disk must still come to serve reads.
+        let account = store::Account::with_ballast(self.path, 0);
+        await_space(|| Ok(account.ballast().spend_on(write)?))
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 }
 

@@ -23,6 +23,8 @@ While a leader is low and a keeper is away, a standby that misses the leader's h
 
 ## What is still open
 
+*All three cases were closed by [one-ranking](../one-ranking.md), which also removed the gaps.*
+
 A leader whose disk crawls, with no job stuck for 3.5 s, keeps the lead behind such a cut. It goes on serving its own side, slowly.
 A slow disk is told from an overloaded one only by comparing it with a standby's under the same writes, and a keeper beyond the cut has none.
 Gaps for mere slowness would pass the lead back and forth under overload. `TestACrawlingLeaderThatHearsNoStandbyIsReplaced` shows it, and is expected to fail.

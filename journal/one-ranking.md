@@ -1,0 +1,79 @@
+# One probe and one ranking
+
+[docs/leadership.md](../docs/leadership.md) says how it works. This says why.
+
+## The problem
+
+About forty rules chose the leader, in 1,982 lines without their tests. They fell into four groups that knew nothing of each other.
+
+| group | rules |
+|---|---|
+| Disks | Hung at 1.4 s and again at 3.5 s, slow jobs, two ratios, a reputation, the mean of the best other disk, a ceiling, exceptions for full disks |
+| Links | A test, a retest, a test unasked, an estimate of throughput, loss, witnesses, a distrusted verdict, pauses that depended on loss and large entries |
+| Fitness | An heir for votes, an heir for data, a memory of failing acceptors, being cramped, being outdone, being hung alone |
+| Cuts | Three lengths of gap in which a leader played dead, three deferences to match, a pause after a vain try, two backoffs |
+
+Three things showed that more rules would not do.
+
+- **Equal machines changed their leader.** With all three disks capped at 5 MiB/s, `TestEqualMachinesKeepTheirLeader` failed 13 runs of 84 on a crowded machine.
+  The rules compared a leader's jobs with a standby's, and a saturated leader feeds its standbys nothing, so they looked well.
+  [The ratios had already been widened once](slow-leaders.md), as "a wider margin, and no proof".
+- **Three open bugs (A7) were one.** Across a cut a keeper knew nothing of the others, so the leader signalled by the length of its silences. That carries a class, and no time.
+- **A killed leader cost 0.8 s,** although every acceptor knew of it at once.
+
+## What the tests demanded
+
+We listed these first, from the simulator's `slow_machines`, `fitness_scripts`, `full_disks`, `leader_transfers` and `scripts`, and from the scenarios.
+
+| the lead must move | the lead must stay |
+|---|---|
+| In 3 s for a disk that hangs in any lane, crawls or is low; for a link that is capped, delayed or lossy. The first standby has the same fault. | With any of those on all keepers, or on the acceptors. Also for a first write, one write of 24 MB, and silences of 2 s on congested links. |
+| Even if the call, the result or the order is lost | If a fault follows the lead, after one move |
+| For missing values, no room to fetch them, or a fifth acceptor that is hung or full; also across a cut | If no keeper has the values, the room or the votes; also across a cut |
+| Beside two liars | Beside two liars and one distant acceptor |
+| Not to a keeper that is slow, restarting or still counting | While a needed acceptor takes 10 s to promise |
+
+## Options
+
+| question | option | verdict |
+|---|---|---|
+| How to compare a loaded leader with an idle standby | A wider ratio | No ratio is safe: a queue can be any length. |
+| | The least time in a window | It hides a cap, and a standing queue defeats it. |
+| | The same padding for all | The leader still carries more. Near two fifths of its capacity it fails, and an equal standby passes. |
+| | **The standby carries more than the leader in all** | Chosen, for the disk as well as the link. Equal machines then need no margin. |
+| Who pads first | Both at once | It takes from a leader that is already at its limit. Now the leader pads only once a standby passes, so on equal machines that are saturated it hardly does. |
+| Acceptors' disks | A real sync for each probe | Sixty more syncs a second on each, for a time that is the same for every keeper. The acceptor says how long its present sync has taken instead. |
+| The keeper's own disk | Time its real jobs | A keeper beyond a cut has none. It syncs a nameless file five times a second. |
+| Replayed scores | Rising numbers alone | A liar can replay a whole earlier incarnation. Three witnesses need no state and no clock. |
+| Who decides | The leader, or the rival | Both, by one function. The rival only waits 400 ms longer. |
+
+## What we got wrong
+
+The first version passed 208 of the simulator's 213 tests.
+
+- **We took "hung" and "cut off" for facts.** An overloaded disk leaves a job still for 3.5 s, and one large write silences all acceptors for ten. Both moved the lead
+  between equal machines. They now need a trial too.
+- **Padding was sized for each acceptor.** The first in line saw the whole link, so seven windows queued over 2 s on a standby. The quorum now has one window.
+- **The load was averaged over the present delay.** A small message behind a large one made the large one drop out, and the trial's rate fell to nothing. All since the link last had no queue counts now.
+- **A leader let go after 3.5 s of silence,** as before. Seed 10 of the new test of equal machines queued 11 s of small messages. While its connections stand it now holds on for 21 s, and a rival with a better link does not wait for that.
+- **A leader handed over to an heir that it could not hear.** The order was lost, and an ordinary timeout followed: 2.3 s in the simulator, against 1.7.
+- **A wait of 0.6 s was too long** once flow control kept queues short, since a cap then shows only after the leader has padded. Two of six faults took 3.2 and 3.5 s on a crowded machine. With 0.4 s, all six took 1.4 to 2.0 s on a less crowded one.
+
+## Results
+
+| | before | after |
+|---|---|---|
+| Lines, without tests (`health/`, `fitness`, `backoff`, `leadership`; now `ranking/`, `scoring`, `leadership`, `bottleneck`, `score`) | 1,982 | @LINES |
+| A crawling leader across a cut (simulator) | never | 1.7 s |
+| A full leader across a cut (simulator) | about 5 s, or two minutes | 2.0 s |
+@RESULTS
+
+That is a quarter less code, where we had hoped for half. The gaps and most of the special cases went, but a relay, a probe of the disk and the hang-up came.
+A full leader is replaced by a keeper behind the trim point only because such a keeper now serves before it has every value.
+
+## What is left
+
+- A sync five times a second for each shard, and a signature twenty times, even when idle.
+- A leader that commits under 32 MiB/s and is short of credit for another reason, such as its processor, makes standbys pad for 1.4 s at growing intervals. That traffic goes to providers.
+- A standby with under 1 MiB beyond its reserve's margin does not pad its disk, and so passes too easily.
+- Equal disks that take over 32 MiB/s could still change the lead once, if reads alone make the leader's take 250 ms for a sync.

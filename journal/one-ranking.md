@@ -56,6 +56,7 @@ The first version passed 208 of the simulator's 213 tests.
 - **Padding was sized for each acceptor.** The first in line saw the whole link, so seven windows queued over 2 s on a standby. The quorum now has one window.
 - **The load was averaged over the present delay.** A small message behind a large one made the large one drop out, and the trial's rate fell to nothing. All since the link last had no queue counts now.
 - **A leader let go after 3.5 s of silence,** as before. Seed 10 of the new test of equal machines queued 11 s of small messages. While its connections stand it now holds on for 21 s, and a rival with a better link does not wait for that.
+- **A small lag was taken for a pass.** In seed 217 the leader's load jumped from nothing in mid-trial, and an equal link took 350 ms to show its lag. A standby must now also have carried the bytes.
 - **A leader handed over to an heir that it could not hear.** The order was lost, and an ordinary timeout followed: 2.3 s in the simulator, against 1.7.
 - **A wait of 0.6 s was too long** once flow control kept queues short, since a cap then shows only after the leader has padded. Two of six faults took 3.2 and 3.5 s on a crowded machine. With 0.4 s, all six took 1.4 to 2.0 s on a less crowded one.
 

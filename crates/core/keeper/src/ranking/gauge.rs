@@ -18,6 +18,8 @@ pub(super) struct Gauge {
     flights: VecDeque<Flight>,
     /// What the last answer took.
     pub last_time: Duration,
+    /// All the padding that has been answered.
+    pub carried_bytes: u64,
     window_bytes: f64,
     /// Padding that is due and has not fitted, as the time in which it fell due.
     owed: Duration,
@@ -56,6 +58,7 @@ impl Gauge {
     pub fn answer(&mut self, sent_at: Duration, limits: &Limits, now: Duration) {
         while let Some(flight) = self.flights.pop_front_if(|it| it.sent_at <= sent_at) {
             self.last_time = now.saturating_sub(sent_at);
+            self.carried_bytes += flight.bytes as u64;
             let growth = (limits.tick * QUEUE_TICKS_MAX).div_duration_f64(self.last_time);
             self.window_bytes = flight.bytes_in_all * growth.min(GROWTH_MAX);
         }

@@ -184,6 +184,11 @@ impl Probe {
         [self.disk.lag(self.clock), self.link.lag(self.clock) + self.of_quorum(|it| it.loss)]
     }
 
+    /// All the padding that each has carried.
+    pub(super) fn carried_bytes(&self) -> [u64; 2] {
+        [self.disk.carried_bytes, self.link.carried_bytes]
+    }
+
     pub(super) fn loses_packets(&self) -> bool {
         self.of_quorum(|it| it.loss) > self.limits.slow_link / 3
     }

@@ -19,6 +19,8 @@ const BUSY_BYTES_PER_SECOND: f64 = (32 << 20) as f64;
 /// so a disk is tried with over four times the log.
 const DISK_FACTOR: f64 = 1.25;
 const LINK_FACTOR: f64 = 2.5;
+/// So much of that must have just been carried. It is still far more than the leader's load.
+const CARRIED_PART_MIN: f64 = 0.7;
 /// An overloaded link that drops packets may get through only an eighth of what it could carry.
 const LOSSY_LINK_FACTOR: f64 = 12.0;
 /// The leader's disk also reads and cleans, which its log does not show. Any sound disk takes this.
@@ -29,9 +31,10 @@ const BYTES_PER_SECOND_MAX: f64 = 6.0 * BUSY_BYTES_PER_SECOND;
 pub(crate) struct Scorer {
     /// By [`Resource`].
     trials: [Trial; 2],
+    carried: [Load; 2],
+    sent_bytes: u64,
     sent: Load,
     committed: Load,
-    committed_bytes: u64,
     short_of_credit_for: Duration,
     worse_for: Duration,
     /// What was last found plainly worse here than at another keeper, and when.
@@ -57,13 +60,13 @@ pub(crate) struct Scene<'a> {
 #[derive(Default)]
 struct Load {
     ticks: VecDeque<(Duration, u64)>,
-    present: u64,
+    total: u64,
 }
 
 impl Scorer {
     /// A leader has sent a message with so much bulk.
     pub fn count_sent(&mut self, bytes: u64) {
-        self.sent.present += bytes;
+        self.sent_bytes += bytes;
     }
 
     pub fn impairment(&self) -> Option<Trouble> {
@@ -86,30 +89,34 @@ impl Scorer {
         let Scene { limits, probe, log, .. } = *scene;
         (own.disk.time, own.link.time) = (probe.disk_time(), probe.link_time());
         (own.late, own.distant) = (probe.late(), probe.distant());
-        self.committed.present = log.committed_bytes() - self.committed_bytes;
-        self.committed_bytes = log.committed_bytes();
         self.short_of_credit_for += scene.elapsed;
         self.short_of_credit_for *= scene.is_short_of_credit.into();
 
         let (lags, now) = (probe.lags(), probe.clock());
         let is_busy =
-            self.committed.per_second(limits.wait..limits.wait, now) > BUSY_BYTES_PER_SECOND;
+            self.committed.per_second(log.committed_bytes(), limits.wait..limits.wait, now)
+                > BUSY_BYTES_PER_SECOND;
         // All that was sent since the link last had no queue counts, so this is never less than it carries.
         let longest = if probe.link_is_congested() { limits.long } else { limits.silence };
-        let sent = self.sent.per_second(limits.silence..longest, now);
+        let sent = self.sent.per_second(self.sent_bytes, limits.silence..longest, now);
         let link_factor = if probe.loses_packets() { LOSSY_LINK_FACTOR } else { LINK_FACTOR };
         let rates = [DISK_BYTES_PER_SECOND_MIN.max(sent * DISK_FACTOR), sent * link_factor];
 
         let [(disk, disk_padding), (link, link_padding)] = Resource::BOTH.map(|resource| {
             let (trial, lag) = (&mut self.trials[resource as usize], lags[resource as usize]);
             let mut reading = resource.of(own);
+            let (total, lately) = (probe.carried_bytes()[resource as usize], limits.tick * 4);
+            let carried = self.carried[resource as usize].per_second(total, lately..lately, now);
             if own.ballot.is_none() {
                 // A keeper that could not take over has nothing to show.
                 let leader =
                     scene.leader.filter(|it| it.ability <= own.ability).unwrap_or_default();
                 let padding = trial.take(resource, &leader, lag, limits, now);
-                reading.passes_trial =
-                    trial.is_passing(lag, limits, now) && resource.of(&leader).asks_for_trial;
+                let asked = resource.of(&leader);
+                // A lag takes time to show when the rate has just risen.
+                reading.passes_trial = asked.asks_for_trial
+                    && trial.is_passing(lag, limits, now)
+                    && carried >= f64::from(asked.trial_bytes_per_second) * CARRIED_PART_MIN;
                 return (reading, padding);
             }
             let is_slow = resource.is_slow(own, limits);
@@ -154,9 +161,9 @@ impl Scorer {
 }
 
 impl Load {
-    /// Ends the present tick. Returns the highest mean over any of the `windows` that end now.
-    fn per_second(&mut self, windows: Range<Duration>, now: Duration) -> f64 {
-        self.ticks.push_back((now, std::mem::take(&mut self.present)));
+    /// Takes in the `total` so far. Returns the highest mean over any of the `windows` that end now.
+    fn per_second(&mut self, total: u64, windows: Range<Duration>, now: Duration) -> f64 {
+        self.ticks.push_back((now, total - std::mem::replace(&mut self.total, total)));
         while self.ticks.pop_front_if(|(at, _)| now - *at > windows.end).is_some() {}
         let means = self.ticks.iter().rev().scan(0, |sum, &(at, bytes)| {
             *sum += bytes;

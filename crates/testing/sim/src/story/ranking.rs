@@ -18,7 +18,7 @@ const NEVER: Duration = Duration::from_hours(1);
 
 #[test]
 fn equal_machines_keep_their_leader_however_noisy_and_overloaded() {
-    (0..12).for_each(overload_equal_machines);
+    (0..12).chain([217]).for_each(overload_equal_machines);
 }
 
 #[test]

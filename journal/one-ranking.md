@@ -64,10 +64,10 @@ The first version passed 208 of the simulator's 213 tests.
 
 | | before | after |
 |---|---|---|
-| Lines, without tests (`health/`, `fitness`, `backoff`, `leadership`; now `ranking/`, `scoring`, `leadership`, `bottleneck`, `score`) | 1,982 | @LINES |
+| Lines, without tests (`health/`, `fitness`, `backoff`, `leadership`; now `ranking/`, `scoring`, `leadership`, `bottleneck`, `score`) | 1,982 | 1,492 |
 | A crawling leader across a cut (simulator) | never | 1.7 s |
 | A full leader across a cut (simulator) | about 5 s, or two minutes | 2.0 s |
-@RESULTS
+| `TestEqualMachinesKeepTheirLeader/keepers'_disks`, six or seven clusters at once on a crowded machine | 13 of 84 failed | 0 of 25 |
 
 That is a quarter less code, where we had hoped for half. The gaps and most of the special cases went, but a relay, a probe of the disk and the hang-up came.
 A full leader is replaced by a keeper behind the trim point only because such a keeper now serves before it has every value.

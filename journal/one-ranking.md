@@ -57,6 +57,7 @@ The first version passed 208 of the simulator's 213 tests.
 - **The load was averaged over the present delay.** A small message behind a large one made the large one drop out, and the trial's rate fell to nothing. All since the link last had no queue counts now.
 - **A leader let go after 3.5 s of silence,** as before. Seed 10 of the new test of equal machines queued 11 s of small messages. While its connections stand it now holds on for 21 s, and a rival with a better link does not wait for that.
 - **A small lag was taken for a pass.** In seed 217 the leader's load jumped from nothing in mid-trial, and an equal link took 350 ms to show its lag. A standby must now also have carried the bytes.
+- **The leader's load first counted its replies to other keepers.** The score shows that load to providers, so under a light load it gave away the length of a `prev_kv`. Only the log counts now.
 - **A leader handed over to an heir that it could not hear.** The order was lost, and an ordinary timeout followed: 2.3 s in the simulator, against 1.7.
 - **A wait of 0.6 s was too long** once flow control kept queues short, since a cap then shows only after the leader has padded. Two of six faults took 3.2 and 3.5 s on a crowded machine. With 0.4 s, all six took 1.4 to 2.0 s on a less crowded one.
 
@@ -65,6 +66,8 @@ The first version passed 208 of the simulator's 213 tests.
 | | before | after |
 |---|---|---|
 | Lines, without tests (`health/`, `fitness`, `backoff`, `leadership`; now `ranking/`, `scoring`, `leadership`, `bottleneck`, `score`) | 1,982 | 1,492 |
+| No write is saved after a kill (`larkspur` delays, 500 requests a second, a shared machine) | 845 ms | 122, 130 and 133 ms; 379 and 461 beside three other clusters on its cores, as for the 845 |
+| The same after a freeze | not measured | 806 ms; 832 beside them |
 | A crawling leader across a cut (simulator) | never | 1.7 s |
 | A full leader across a cut (simulator) | about 5 s, or two minutes | 2.0 s |
 | `TestEqualMachinesKeepTheirLeader/keepers'_disks`, six or seven clusters at once on a crowded machine | 13 of 84 failed | 0 of 25 |

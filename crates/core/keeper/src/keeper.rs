@@ -260,7 +260,11 @@ impl Keeper {
                 Output::Wrote(_, result) => self.refusals.note(result, now),
                 Output::ToAcceptor(_, Request::Probe(_)) => {}
                 Output::ToAcceptor(_, request) => request.visit_bulk(&mut count),
-                Output::ToKeeper(_, message) => message.visit_bulk(&mut count),
+                // Providers see the sum, so the sizes of requests, replies and reads stay out of it.
+                Output::ToKeeper(
+                    _,
+                    it @ (Message::Append(_) | Message::Feed(_) | Message::Values(..)),
+                ) => it.visit_bulk(&mut count),
                 _ => {}
             }
             self.scorer.count_sent(bytes);

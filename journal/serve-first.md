@@ -28,10 +28,30 @@ steady reads every free place would go to a tiny page, and the refill would star
 
 **Keepers before acceptors.** Racing both is simpler, but a provider that is asked learns which values are read. So a whole keeper gets 0.1 to 0.2 s first.
 
+## Measured
+
+`scripts/repair --dir /dev/shm --records 70000 --records 700000 count rebuild` on a quiet 32-core VM, with records of 8 KiB and no delays. Every keeper is wiped, all seven acceptors stay up,
+and one keeper is started. The commit before and this one ran in turn, three times each. Seconds from the start of the process:
+
+| | records | before | after |
+|---|--:|---|---|
+| A record is read | 70,000 | 2.94, 3.07, 3.12 | 2.22, 2.35, 2.29 |
+| | 700,000 | 8.82, 9.59, 9.00 | **2.48, 2.66, 2.61** |
+| The keeper is whole | 70,000 | 3.00, 3.12, 3.19 | 2.78, 2.80, 2.72 |
+| | 700,000 | 8.87, 9.67, 9.06 | 9.03, 8.93, 9.11 |
+| A restarted keeper [knows its live values](#the-list-of-live-values) | 70,000 | 0.36, 0.35, 0.35 | 0.35, 0.40, 0.35 |
+| | 700,000 | 1.91, 2.01, 2.01 | **0.30, 0.25, 0.25** |
+
+About 2 s of the first four rows is the election, and 0.3 s the client's start. The 630,000 further records delayed the lead by 0.29 to 0.35 s, which is about two million a second.
+That is a small difference of two times, and such an index is barely merged. At that rate 250 million would take two minutes, which is only an extrapolation.
+
+**The rebuild itself is no faster:** 629 to 642 MB/s, or about 820 without the fixed time, against an aim of 1 GB/s. We suspect the two threads that write, and did not try more.
+The latency and the rate of reads during a refill were not measured.
+
 ## What stayed
 
 - `value_search`. The refill writes in the order of addresses and the index is in the order of keys. Only requests have a row at hand.
-- A keeper that is not whole is no spare, and gives way to one that is. Its standbys' reads go to the leader, which costs the hop that a read index would.
+- A keeper that is not whole is no spare, and ranks below one that is. As a standby it has the leader answer its reads, which costs the hop that a read index would.
 - An acceptor behind the trim point waits for the leader's refill, since no header is left to give the keys. If it is needed as the fifth, so do clients.
 
 ## What we got wrong

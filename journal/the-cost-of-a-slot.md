@@ -24,13 +24,14 @@ At 1,000 writes/s no function of ours had 1%. A slot took 82 wake-ups, and each 
 Only the two at 20 ms need each slot at once. The leader times each acceptor's last four answers. Its shares may then wait for two thirds of the least gap between its answer and the fifth,
 up to 10 ms or 512 KiB. They wait only if the next slot is expected within that time, so a lone write never does. Where acceptors are alike, or their times overlap, nothing waits.
 An answer that is overdue counts at once, so the farthest acceptor stops waiting within a round trip of two others falling silent.
+The word that a slot is secured never waits. So while the other site's standby is away, and each slot takes two rounds, less is saved.
 
 **A small message leaves from the thread that has it** (afb1f9dc). Each message crossed the link's task and a stream's task, which for two of a keeper's three streams could be on another thread.
 Now up to 64 KiB for an idle connection is written on the spot, and an acceptor's writer sends its own vote. The keeper's thread still hands its messages over: one wake-up serves
 seven of them, and that thread works in order.
 
 The same commit has the sender set the timer of an injected delay, which saves a wake-up and two reads for each delayed message. **That part is no gain for users.** With delays on, it stands in for
-the writer's sending its own vote, which a delayed link cannot do. We did not time the two parts apart.
+the writer's sending its own vote, which a delayed link cannot do. So the figures below include the writer's own sending only at the acceptor in the leader's site.
 
 **No second thread for a quick disk** (28c635a0). A large batch's journal record was written by another thread, side by side with its values. If the last record took under 60 µs, the writer now does it itself.
 That helps folders in memory, and may help a drive with a protected cache. An ordinary disk is treated as before.

@@ -16,6 +16,10 @@ use crate::endpoints::Endpoints;
 use crate::source::range;
 use crate::{KeyValue, Load, LoadState, Phase};
 
+/// The origin of the empty load that opens a cleared shard. Under the removed load's own origin, an
+/// interrupted one would pass for that load with all its records in.
+const REMOVAL: &str = "removal";
+
 #[derive(Clone)]
 pub struct Target {
     /// The keepers of each shard.
@@ -43,7 +47,11 @@ impl Target {
     /// Closes an empty cluster to clients, or takes over an unfinished load from the same origin.
     /// No step of an earlier [`Load`] has any effect afterwards.
     pub async fn begin(&self, origin: &str) -> Result<Load> {
-        let states = self.states().await?;
+        let mut states = self.states().await?;
+        if states.iter().any(|it| it.origin == REMOVAL && is_closed(it)) {
+            self.abandon().await?;
+            states = self.states().await?;
+        }
         for state in &states {
             match state.phase() {
                 Phase::InUse => bail!("the cluster is not empty: clients have written to it"),
@@ -96,18 +104,17 @@ impl Target {
         if let Some(state) = states.iter().find(|it| it.phase() == Phase::Finished) {
             bail!("the {} has opened the cluster to clients, and cannot be undone", state.origin);
         }
-        let is_closed = |it: &LoadState| !matches!(it.phase(), Phase::Empty | Phase::InUse);
         let closed = Vec::from_iter(self.shards().zip(states).filter(|it| is_closed(&it.1)));
         let [clearing, opening] = [(); 2].map(|()| rand::random_range(1..=u64::MAX));
-        let begin = |state: &LoadState, previous_run| {
-            Step::Begin(LoadBegin { origin: state.origin.clone(), previous_run })
+        let begin = |origin: &str, previous_run| {
+            Step::Begin(LoadBegin { origin: origin.to_owned(), previous_run })
         };
         for (shard, state) in &closed {
-            self.take(*shard, clearing, Some(begin(state, state.run))).await?;
+            self.take(*shard, clearing, Some(begin(&state.origin, state.run))).await?;
         }
         self.clear(&Vec::from_iter(closed.iter().map(|it| it.0)), clearing).await?;
-        for (shard, state) in &closed {
-            for step in [begin(state, clearing), Step::Advance(1), Step::Finish(true)] {
+        for (shard, _) in &closed {
+            for step in [begin(REMOVAL, clearing), Step::Advance(1), Step::Finish(true)] {
                 self.take(*shard, opening, Some(step)).await?;
             }
         }
@@ -166,4 +173,8 @@ impl Target {
         };
         Ok(self.shards[usize::from(shard.0)].call(call).await?.into_inner())
     }
+}
+
+fn is_closed(state: &LoadState) -> bool {
+    !matches!(state.phase(), Phase::Empty | Phase::InUse | Phase::Finished)
 }

@@ -97,14 +97,10 @@ func costlyRequests(r *run) {
 		sleep(0.05)
 	})()
 
-	counting := func(revision int64) *pb.RequestOp {
+	scanning := func(revision int64) *pb.RequestOp {
 		op := rangeOp(bare, false)
 		// A plain count visits few keys. With a filter that no record passes, a range visits all.
-		request := op.GetRequestRange()
-		request.Revision, request.CountOnly = revision, coin()
-		if !request.CountOnly {
-			request.MaxCreateRevision = 1
-		}
+		op.GetRequestRange().Revision, op.GetRequestRange().MaxCreateRevision = revision, 1
 		return op
 	}
 	comparing := &pb.TxnRequest{Compare: slices.Repeat([]*pb.Compare{{
@@ -114,11 +110,11 @@ func costlyRequests(r *run) {
 		name    string
 		request func() *pb.TxnRequest
 	}{
-		{"reads of 27,000 counts", func() *pb.TxnRequest { return do(nestedThrice(counting(0), 30)) }},
-		{"writes with 27,000 counts", func() *pb.TxnRequest { return do(nestedThrice(counting(0), 30), putOp("costly", nil)) }},
+		{"reads of 27,000 scans", func() *pb.TxnRequest { return do(nestedThrice(scanning(0), 30)) }},
+		{"writes with 27,000 scans", func() *pb.TxnRequest { return do(nestedThrice(scanning(0), 30), putOp("costly", nil)) }},
 		{"writes with 30,000 comparisons", func() *pb.TxnRequest { return do(nestedThrice(compare, 10), putOp("costly", nil)) }},
-		{"writes that count at an old revision", func() *pb.TxnRequest {
-			return do(nestedThrice(counting(l.latest[0].Load()-50), 28), putOp("costly", nil))
+		{"writes that scan at an old revision", func() *pb.TxnRequest {
+			return do(nestedThrice(scanning(l.latest[0].Load()-50), 28), putOp("costly", nil))
 		}},
 	} {
 		stop := keepDoing(2, func(ctx context.Context) {

@@ -60,6 +60,10 @@ The first version passed 208 of the simulator's 213 tests.
 - **The leader's load first counted its replies to other keepers.** The score shows that load to providers, so under a light load it gave away the length of a `prev_kv`. Only the log counts now.
 - **A leader handed over to an heir that it could not hear.** The order was lost, and an ordinary timeout followed: 2.3 s in the simulator, against 1.7.
 - **A wait of 0.6 s was too long** once flow control kept queues short, since a cap then shows only after the leader has padded. Two of six faults took 3.2 and 3.5 s on a crowded machine. With 0.4 s, all six took 1.4 to 2.0 s on a less crowded one.
+- **A trial followed every tick's news.** A capped disk then took 6.3 s to replace in a full run, and 3.0 to 5.7 s with five clusters on five cores. A trace showed the shortage of credit coming and going.
+  Each break withdrew the standby's pass, which stopped the leader's padding, and the trial ran out while that grew again. Both now last 400 ms beyond their last sign.
+  The disk's rate fell from 4.5 times the log to 2.5, and pauses triple where they grew fourfold. We could time this only at a load of 350 to 490 on 32 cores, where round trips on loopback took over 100 ms:
+  2.7 and 2.8 s with two clusters, and 4.9 to 9.8 s with five. So the gain is not shown, and the run of 6.3 s left no trace of its own.
 
 ## Results
 
@@ -70,7 +74,7 @@ The first version passed 208 of the simulator's 213 tests.
 | The same after a freeze | not measured | 806 ms; 832 beside them |
 | A crawling leader across a cut (simulator) | never | 1.7 s |
 | A full leader across a cut (simulator) | about 5 s, or two minutes | 2.0 s |
-| `TestEqualMachinesKeepTheirLeader/keepers'_disks`, six or seven clusters at once on a crowded machine | 13 of 84 failed | 0 of 25 |
+| `TestEqualMachinesKeepTheirLeader/keepers'_disks`, six or seven clusters at once on a crowded machine | 13 of 84 failed | 0 of 34, nine of them on the last version |
 
 That is a quarter less code, where we had hoped for half. The gaps and most of the special cases went, but a relay, a probe of the disk and the hang-up came.
 A full leader is replaced by a keeper behind the trim point only because such a keeper now serves before it has every value.
@@ -79,5 +83,8 @@ A full leader is replaced by a keeper behind the trim point only because such a 
 
 - A sync five times a second for each shard, and a signature twenty times, even when idle.
 - A leader that commits under 32 MiB/s and is short of credit for another reason, such as its processor, makes standbys pad for 1.4 s at growing intervals. That traffic goes to providers.
+- On a starved processor those trials add to the load.
+- The thousand seeds of equal machines have not been run to their end. Some hundreds were, before the last two fixes, and one failed: 217.
+- A failover at the peak has not been timed.
 - A standby with under 1 MiB beyond its reserve's margin does not pad its disk, and so passes too easily.
 - Equal disks that take over 32 MiB/s could still change the lead once, if reads alone make the leader's take 250 ms for a sync.

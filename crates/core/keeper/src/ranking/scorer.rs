@@ -16,8 +16,8 @@ use crate::status::Trouble;
 /// A leader that commits this much has a machine that works, and a trial would cost too much.
 const BUSY_BYTES_PER_SECOND: f64 = (32 << 20) as f64;
 /// A trial's padding, as a multiple of all that the leader sends. In `ssms` it sends 3.7 times its log,
-/// so a disk is tried with over four times the log.
-const DISK_FACTOR: f64 = 1.25;
+/// so a disk is tried with 2.5 times the log.
+const DISK_FACTOR: f64 = 0.7;
 const LINK_FACTOR: f64 = 2.5;
 /// So much of that must have just been carried. It is still far more than the leader's load.
 const CARRIED_PART_MIN: f64 = 0.7;
@@ -36,6 +36,9 @@ pub(crate) struct Scorer {
     sent: Load,
     committed: Load,
     short_of_credit_for: Duration,
+    /// Credit and passes come and go from tick to tick, and each break would start the padding anew.
+    short_of_credit_until: Duration,
+    has_rival_until: [Duration; 2],
     worse_for: Duration,
     /// What was last found plainly worse here than at another keeper, and when.
     impairment: Option<(Trouble, Duration)>,
@@ -93,6 +96,11 @@ impl Scorer {
         self.short_of_credit_for *= scene.is_short_of_credit.into();
 
         let (lags, now) = (probe.lags(), probe.clock());
+        let is_lasting =
+            self.short_of_credit_for > limits.wait / 2 || now < self.short_of_credit_until;
+        if scene.is_short_of_credit && is_lasting {
+            self.short_of_credit_until = now + limits.wait;
+        }
         let is_busy =
             self.committed.per_second(log.committed_bytes(), limits.wait..limits.wait, now)
                 > BUSY_BYTES_PER_SECOND;
@@ -123,13 +131,16 @@ impl Scorer {
             reading.trial_bytes_per_second =
                 rates[resource as usize].min(BYTES_PER_SECOND_MAX) as u32;
             reading.asks_for_trial = trial.may_ask(is_slow, limits, now)
-                && (is_slow || self.short_of_credit_for > limits.wait / 2)
+                && (is_slow || now < self.short_of_credit_until)
                 && scene.is_settled_leader
                 && !is_busy
                 || resource.is_blocked(own, limits);
             // Flow control keeps queues short, so a leader at its limit may seem quick. Once a rival
             // passes, the leader pads too, but by so little that the rival still carries more in all.
-            let has_rival = scene.others.iter().any(|it| resource.of(it).passes_trial);
+            if scene.others.iter().any(|it| resource.of(it).passes_trial) {
+                self.has_rival_until[resource as usize] = now + limits.wait;
+            }
+            let has_rival = now < self.has_rival_until[resource as usize];
             (reading, reading.trial_bytes_per_second / 3 * u32::from(has_rival))
         });
         (own.disk, own.link) = (disk, link);

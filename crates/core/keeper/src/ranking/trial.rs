@@ -65,14 +65,16 @@ impl Trial {
         self.was_leader_slow |= is_leader_slow;
         self.load = load;
         let has_failed = lag > limits.tick * FAILING_LAG;
-        if !has_failed && now - begun_at < if is_leader_slow { limits.hung } else { limits.grace } {
+        // The leader's own padding may be about to show that it is slow.
+        let is_open = leader.time > limits.slow_link;
+        if !has_failed && now - begun_at < if is_open { limits.hung } else { limits.grace } {
             return self.bytes_per_second;
         }
         tracing::debug!(has_failed, self.bytes_per_second, ?lag, "ended a trial");
         // The debt fades, or a keeper with a smaller machine would never be done with trials.
         let owed = self.owed_bytes_per_second.filter(|_| has_failed).map(|it| it - it / 16);
         let pause_max = if owed.is_some() { limits.long / 4 } else { limits.long };
-        self.pause = (self.pause * 4).clamp(limits.grace / 2, pause_max);
+        self.pause = (self.pause * 3).clamp(limits.wait, pause_max);
         (self.begun_at, self.ended_at, self.owed_bytes_per_second) = (None, now, owed);
         0
     }

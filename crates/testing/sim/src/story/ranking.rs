@@ -22,7 +22,7 @@ fn equal_machines_keep_their_leader_however_noisy_and_overloaded() {
 }
 
 #[test]
-#[ignore = "takes ten minutes; run it after a change to keeper/ranking"]
+#[ignore = "takes over ten minutes; run it after a change to keeper/ranking"]
 fn equal_machines_keep_their_leader_in_a_thousand_seeds() {
     std::thread::scope(|scope| {
         for first in 0..4 {

@@ -53,7 +53,7 @@ impl Importer {
         bytes: usize,
         deadline: Option<Instant>,
         has_begun: &AtomicBool,
-        write: impl Fn() -> Write,
+        mut write: impl FnMut() -> Write,
     ) -> Result<T, Refusal> {
         let large = (bytes > SMALL_BYTES_MAX).then(|| Counted::new(&self.large_bytes, bytes));
         let is_bulk = || large.is_some() && self.large_bytes.load(Relaxed) >= LARGE_BYTES_MIN;

@@ -126,14 +126,25 @@ impl Api {
         }
         let mut surveys = 0;
         loop {
-            let command =
+            let seal = |request: Request| {
                 Command::on_connection(quota.number, quota.client, permit.version, |body| {
                     terms.id.inspect(|id| id.encode(body));
                     records::guard(&is_unmarked, body);
                     // It is seldom needed again, and so is not kept in memory twice.
                     request.seal_within(limit, self.sealing, &mut rand::rng(), body);
-                });
-            let (bytes, execute) = (command.body().len(), || self.host.execute(shard, &command));
+                })
+            };
+            let (mut command, mut was_offered) = (seal(request), false);
+            let bytes = command.body().len();
+            let execute = || {
+                // Before it was refused, a former leader may have dealt it in a slot that was lost.
+                let is_fresh = !std::mem::replace(&mut was_offered, true)
+                    || Request::decode(command.body()).map(|it| command = seal(it)).is_ok();
+                let command = is_fresh.then(|| command.clone());
+                async move {
+                    self.host.execute(shard, command.as_ref().ok_or(keeper::Refusal::Busy)?).await
+                }
+            };
             let written = quota
                 .importer
                 .offer(bytes, terms.deadline, has_begun, execute)

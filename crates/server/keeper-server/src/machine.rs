@@ -45,6 +45,7 @@ pub(crate) struct Configured<M>(pub M);
 pub struct Outdated(pub u64);
 
 /// A command for the embedder's machine, built in place so that a record is copied only once.
+#[derive(Clone)]
 pub struct Command(pub(crate) Bytes);
 
 impl Command {

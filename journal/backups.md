@@ -60,3 +60,29 @@ For erasure, the newest entry has a reserved list, every restore begins at that 
 One case is left to decide then: with `--at`, damage at the end is passed over, and a later erasure could lie there.
 
 There is no compression: sizes would then tell the provider about the contents.
+
+## Keeping up
+
+One watch gets at most 12 MiB for each confirmation of its rights, which takes 20 ms, and reads the next pages only afterwards. It also read old values one
+at a time. By that arithmetic it could not gain on 330 MB/s. So a watch can name its last revision, a backup keeps six open on successive stretches of 2,000
+revisions at all three keepers, and a page reads its values side by side. The stretches are opened before they exist, so catching up and following are one mechanism.
+
+On three cores that the cluster and much else shared, with the `larkspur` delays and all in memory, neither change gained anything:
+
+| 410 MB, the whole command | s |
+|---|---|
+| Changes, in one watch | 3.5, 3.1, 3.2 |
+| In six | 3.1, 2.9 |
+| And values side by side | 3.4, 2.9 |
+| A full copy | 1.1 to 1.7 in ten runs |
+
+Those cores were the limit. The keepers took 2.3 CPU seconds for the changes and 1.5 for the copy, and the backup 0.9 for either.
+`scripts/backup-speed` measures the rest. On the same cores at 2,000 writes/s, in one run, p99 was 51 ms alone and 52 ms with a backup, and 245 MB were restored in 2.8 s.
+
+## What the checks found
+
+- A model runs the writer's steps in any order, with deaths, gaps, new copies and pruning, and restores every third moment. It found nothing. It and its neighbours catch all nine mutants.
+- The stretches first dropped a read that was also the only thing to report compacted history, so a backup that was behind hung. The test of a difference caught it.
+- A folder that was emptied under a running backup went on taking entries, and looked fresh. The writer now rereads its generation's first entry.
+- An independent check found that a changed byte in the last entry's header passed for a wrong key and hid earlier times, that a head of 1 GiB was read into memory,
+  that another cluster's backup under the same key could be put in place unnoticed, and that a backup which was put back was made up for in silence. All four are fixed.

@@ -61,3 +61,8 @@ etcd 3.4.16 (conda-forge's newest), 3.4.23 and 3.7.5 (built from its Go module);
 `cargo install` ignores `.cargo/config.toml`, which held the allocator's settings. They are now an exported symbol, and a test reads them back from jemalloc. The Debian package takes
 its unit from the bundles' template, so there is one to maintain. It was installed, run and purged in a private mount namespace.
 `index_cache_bytes` is refused in new files, and still read in those of format 2, which may be committed in a log.
+
+## A source that was put back
+
+An independent check put the source back from a snapshot between two runs, and wrote it past the copied revision. The second run compared only the first
+1,000 records, and opened the cluster with the undone value. It now also compares the source's last 100 revisions, and compares every record unless those agree.

@@ -114,6 +114,6 @@ impl Import {
     }
 }
 
-fn is_same(theirs: &KeyValue, ours: &KeyValue) -> bool {
+pub(super) fn is_same(theirs: &KeyValue, ours: &KeyValue) -> bool {
     KeyValue { lease: 0, ..theirs.clone() } == *ours
 }

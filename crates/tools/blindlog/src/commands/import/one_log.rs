@@ -1,14 +1,17 @@
 //! Imports etcd, or a blindlog with one shard: the records of its oldest revision, and then every change.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::TryStreamExt;
+use futures_util::future::try_join_all;
 use tokio::sync::watch;
 use transfer::{Load, Phase, is_compacted};
 
 use super::Import;
+use super::copy::is_same;
 use super::progress::Progress;
 use super::switch_over::{Revisions, SwitchOver};
 use crate::output::say;
@@ -16,7 +19,9 @@ use crate::output::say;
 /// Each attempt leaves out so many sixteenths of the source's history, if its compaction overtook
 /// the attempt before. That gives the copy more time.
 const SIXTEENTHS_LEFT_OUT: [i64; 8] = [0, 0, 1, 4, 8, 16, 16, 16];
-/// If an earlier run checked all records, so many show whether this is still the same source.
+/// If an earlier run checked all records, the first records and the last revisions show whether this
+/// is still the same source.
+const REVISIONS_CHECKED_AGAIN: i64 = 100;
 const RECORDS_CHECKED_AGAIN: usize = 1000;
 
 impl Import {
@@ -45,12 +50,14 @@ impl Import {
         switch_over: &mut SwitchOver,
     ) -> Result<(Load, Revisions)> {
         let (load, revision) = self.prepare(sixteenths).await?;
+        let is_checked = self.target.states().await?.iter().all(|it| it.is_checked)
+            && self.ends_alike(revision).await?;
         let reached = watch::Sender::new(revision);
         let until_reached =
             async |revision| reached.subscribe().wait_for(|&it| it >= revision).await.map(drop);
         let conclude = async {
             until_reached(self.source.revision().await?).await?;
-            self.check(&load, &reached).await?;
+            self.check(&load, &reached, is_checked).await?;
             loop {
                 let still = switch_over.until_due(&self.source).await?;
                 let last = *still.values().next().expect("a source has a shard");
@@ -124,9 +131,40 @@ impl Import {
         }
     }
 
+    /// Whether the target shows the source's last changes up to `revision`. A source that was put back
+    /// from a snapshot has made others under the same numbers.
+    async fn ends_alike(&self, revision: i64) -> Result<bool> {
+        let mut reached =
+            self.source.oldest_revision().await?.max(revision - REVISIONS_CHECKED_AGAIN);
+        let (mut changes, mut by_key) = (self.source.changes(reached), BTreeMap::new());
+        while reached < revision {
+            let mut batch = changes.try_next().await?.context("the source's changes ended")?;
+            reached = batch[batch.len() - 1].mod_revision;
+            batch.retain(|it| it.mod_revision <= revision);
+            by_key.extend(batch.into_iter().map(|it| (it.key.clone(), it)));
+        }
+        let mut puts = Vec::from_iter(by_key.into_values().filter(|it| it.version > 0));
+        puts.sort_by_key(|it| it.mod_revision);
+        let puts = puts.into_iter().rev().take(RECORDS_CHECKED_AGAIN);
+        let alike = try_join_all(puts.map(async |theirs| {
+            let ours = self.target.read_range(
+                theirs.key.clone(),
+                [&theirs.key, &[0][..]].concat().into(),
+                revision,
+            );
+            ours.await.map(|ours| ours.first().is_some_and(|ours| is_same(&theirs, ours)))
+        }))
+        .await?;
+        Ok(!alike.is_empty() && !alike.contains(&false))
+    }
+
     /// It runs beside [`Self::follow`], and moves on to a later revision if either side compacts.
-    async fn check(&self, load: &Load, reached: &watch::Sender<i64>) -> Result<()> {
-        let is_checked = self.target.states().await?.iter().all(|it| it.is_checked);
+    async fn check(
+        &self,
+        load: &Load,
+        reached: &watch::Sender<i64>,
+        is_checked: bool,
+    ) -> Result<()> {
         let (records_max, which) = match is_checked {
             true => (
                 RECORDS_CHECKED_AGAIN,

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use bytesize::ByteSize;
 use config::Cluster;
@@ -27,6 +27,7 @@ pub async fn restore_all(plan: &Plan, cluster: &Cluster, say: Say) -> Result<(i6
         None => format!("{ORIGIN} {backup:032x} with {changes} revisions"),
     };
     if !target.finish_opening(&origin).await? {
+        open_other_restore(&target).await?;
         clear_other_restore(&target, &origin, say).await?;
         let load = target.begin(&origin).await?;
         // Otherwise an earlier run has set them all.
@@ -39,6 +40,17 @@ pub async fn restore_all(plan: &Plan, cluster: &Cluster, say: Say) -> Result<(i6
         load.finish().await?;
     }
     Ok((target.states().await?.iter().map(|it| it.records).sum(), revision))
+}
+
+/// One that has opened some shards can only be completed, even if the backup has grown since.
+async fn open_other_restore(target: &Target) -> Result<()> {
+    let other = target.states().await?.remove(0).origin;
+    ensure!(
+        !(other.starts_with(ORIGIN) && target.finish_opening(&other).await?),
+        "the earlier {other} had opened some shards. It is now complete, and the cluster is open; \
+         nothing else was restored"
+    );
+    Ok(())
 }
 
 /// No client has seen what an unfinished restore left.

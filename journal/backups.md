@@ -77,7 +77,26 @@ On three cores that the cluster and much else shared, with the `larkspur` delays
 | A full copy | 1.1 to 1.7 in ten runs |
 
 Those cores were the limit. The keepers took 2.3 CPU seconds for the changes and 1.5 for the copy, and the backup 0.9 for either.
-`scripts/backup-speed` measures the rest. On the same cores at 2,000 writes/s, in one run, p99 was 51 ms alone and 52 ms with a backup, and 245 MB were restored in 2.8 s.
+What each change gains on enough cores was not measured.
+
+## Measured
+
+`scripts/backup-speed /dev/shm 150000`, three times on one 32-core VM whose host took 10 to 16% of its CPU: ten nodes, the `larkspur` delays, 8 KiB records, a folder in memory.
+Times are of whole commands, and include about half a second of starting and ending.
+
+| | three runs | aim |
+|---|---|---|
+| A first copy of 1.2 GB | 455, 423, 455 MB/s | 500: missed |
+| Catching up on 2.6 GB of changes | 485, 485, about 500 MB/s | 500 |
+| Behind at 40,000 writes/s, at most | 1.5, 1.7, 1.3 s | 5 |
+| p99 of those writes, alone | 67 ms, 50 ms, refusals | |
+| And with a backup, which also began a full copy meanwhile | 82, 71, 51 ms | 10% more: missed in two, and the VM's own spread is wider |
+| A restore of 1.2 GB | 241, 223, 241 MB/s | 500: missed |
+| Verifying it | 0.1 to 0.2 s | |
+| Comparing a prefix of 630 records | 0.1 s | |
+
+Reading the backup is not a restore's limit, as the verifying shows. A load keeps 16 MiB in flight, which is 240 MB/s if a step takes 70 ms. That is the first thing to try.
+S3 and real disks were not timed.
 
 ## What the checks found
 

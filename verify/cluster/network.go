@@ -3,6 +3,7 @@
 package cluster
 
 import (
+	"bufio"
 	"net"
 	"slices"
 	"sync"
@@ -183,9 +184,14 @@ func (r *relay) pump(sender *Node, source, sink net.Conn, g *gate, resets int64)
 	}
 	defer sink.Close()
 	defer flush()
-	buffer := make([]byte, 64<<10)
+	reader, buffer := bufio.NewReaderSize(source, turnBytesMax), make([]byte, turnBytesMax)
 	for {
-		n, readErr := source.Read(buffer)
+		// The uplink may change while this waits.
+		n := 0
+		_, readErr := reader.Peek(1)
+		if readErr == nil {
+			n, readErr = reader.Read(buffer[:sender.turnBytes()])
+		}
 		if rate := g.bytesPerSecond.Load(); rate > 0 {
 			time.Sleep(time.Duration(n) * time.Second / time.Duration(rate))
 		}

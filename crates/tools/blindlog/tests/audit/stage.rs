@@ -121,8 +121,9 @@ impl Stage {
     pub fn back_up(&self, name: &str) -> Cluster {
         let (cluster, copy) = (self.cluster(), self.folder.path().join("backup"));
         fs::create_dir_all(copy.join("data")).unwrap();
-        let parts = [cluster.path().into(), cluster.pki_dir(), cluster.data_dir(name)];
-        for (part, to) in parts.iter().zip(["", "", "data"]) {
+        let disk_keys = cluster.path().with_file_name("disk-keys");
+        let parts = [cluster.path().into(), cluster.pki_dir(), disk_keys, cluster.data_dir(name)];
+        for (part, to) in parts.iter().zip(["", "", "", "data"]) {
             let mut cp = Command::new("cp");
             cp.arg("-a").arg(part).arg(copy.join(to));
             finish(cp).unwrap();

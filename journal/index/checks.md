@@ -35,6 +35,7 @@
 - [promise-check-3](../promise-check-3.md): the same at 3c5498c, with more wipes, stale keepers and cancellations, and which promises are still broken.
 - [promise-check-4](../promise-check-4.md): the same after the last fixes.
 - [promise-check-5](../promise-check-5.md): the same for one sync, sealed values, counts, request ids and the upgrade from v8, and the verdict on each changed test.
+- [promise-check-6](../promise-check-6.md): the same for encrypted disks, service in mid-refill, backups, imports, and the new flow control and leadership.
 - [the-last-long-runs](../the-last-long-runs.md): the campaign, seeds and mutants, and what was not run.
 - [second-look-at-the-follow-ups](../second-look-at-the-follow-ups.md): an independent reading of the fixes that the first attempts to break them led to.
 - [seeds-after-the-fixes](../seeds-after-the-fixes.md): the simulator on all the fixes together.

@@ -53,6 +53,9 @@ impl Keeper {
         let [disk_padding, link_padding] = self.scorer.complete(&mut own, &scene);
         self.score = own;
 
+        if own.ballot.is_some() && disk_padding > 0 {
+            self.probe.hasten_disk_padding();
+        }
         self.probe.sync(disk_padding, elapsed, &self.log, &mut self.out);
         let padding = self.probe.send(link_padding, elapsed);
         let score = self.settings.signer().sign(own);

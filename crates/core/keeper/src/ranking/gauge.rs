@@ -40,6 +40,10 @@ impl Gauge {
         self.owed = elapsed.map_or(Duration::ZERO, |it| (self.owed + it).min(most));
     }
 
+    pub fn widen_to(&mut self, bytes: f64) {
+        self.window_bytes = self.window_bytes.max(bytes);
+    }
+
     /// A probe leaves. Returns its padding.
     pub fn send(&mut self, bytes_per_second: u32, limits: &Limits, now: Duration) -> usize {
         let under_way: f64 = self.flights.iter().map(|it| it.bytes).sum();

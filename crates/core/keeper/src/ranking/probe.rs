@@ -21,6 +21,8 @@ const SYNC_TICKS: u32 = 4;
 /// TCP repairs most losses too soon for a probe to show them, yet with a tenth lost the 99th
 /// percentile of writes grows tenfold. So this part of the segments counts as a slow round trip.
 const SLOW_LOSS: f64 = 0.03;
+/// Nothing to a sound disk, and a fifth of a second at 5 MiB/s.
+const LEADER_WINDOW_BYTES_MIN: f64 = (1 << 20) as f64;
 
 pub(crate) struct Probe {
     limits: Limits,
@@ -134,6 +136,14 @@ impl Probe {
             self.congested_until = now + limits.tick * 5;
         }
         Some(elapsed)
+    }
+
+    /// A leader's syncs queue behind its real work, so their padding would take seconds to grow.
+    /// It pads only once a rival has carried far more, so it need not start small.
+    pub fn hasten_disk_padding(&mut self) {
+        if self.disk_time() <= self.limits.wait {
+            self.disk.widen_to(LEADER_WINDOW_BYTES_MIN);
+        }
     }
 
     pub fn sync(&mut self, bytes_per_second: u32, elapsed: Duration, log: &Log, out: &mut Outbox) {

@@ -93,7 +93,9 @@ impl Scorer {
         (own.disk.time, own.link.time) = (probe.disk_time(), probe.link_time());
         (own.late, own.distant) = (probe.late(), probe.distant());
         self.short_of_credit_for += scene.elapsed;
-        self.short_of_credit_for *= scene.is_short_of_credit.into();
+        // The backlog that a slow leader left says nothing of its heir, and a trial would prolong it.
+        let is_heir = self.trials.iter().any(Trial::is_inherited);
+        self.short_of_credit_for *= (scene.is_short_of_credit && !is_heir).into();
 
         let (lags, now) = (probe.lags(), probe.clock());
         let is_lasting =

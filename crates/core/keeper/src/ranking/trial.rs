@@ -25,6 +25,8 @@ pub(super) struct Trial {
     bytes_per_second: u32,
     load: u32,
     was_leader_slow: bool,
+    /// The leader was near enough to slow that its own padding might show it to be.
+    was_open: bool,
     ended_at: Duration,
     pause: Duration,
     wanted_at: Duration,
@@ -50,12 +52,15 @@ impl Trial {
         // Its rate as a leader may have been only one shard's part of the machine's.
         let retest = self.owed_bytes_per_second.map(|it| it.max(leader.trial_bytes_per_second / 2));
         let wanted = leader.asks_for_trial.then_some(leader.trial_bytes_per_second).max(retest);
+        let is_open = leader.time > limits.slow_link;
         if wanted.is_some() {
             self.wanted_at = now;
-            let is_news = load < self.load / 2 || is_leader_slow && !self.was_leader_slow;
+            let is_news = load < self.load / 2
+                || is_leader_slow && !self.was_leader_slow
+                || is_open && !self.was_open;
             let pause = if is_news { self.pause.min(limits.tick * WARM_UP) } else { self.pause };
             if self.begun_at.is_none() && now - self.ended_at >= pause {
-                (self.begun_at, self.was_leader_slow) = (Some(now), false);
+                (self.begun_at, self.was_leader_slow, self.was_open) = (Some(now), false, false);
             }
         } else if now - self.wanted_at > limits.memory {
             *self = Self::default();
@@ -63,11 +68,10 @@ impl Trial {
         let Some(begun_at) = self.begun_at else { return 0 };
         self.bytes_per_second = wanted.unwrap_or(self.bytes_per_second);
         self.was_leader_slow |= is_leader_slow;
+        self.was_open |= is_open;
         self.load = load;
         let has_failed = lag > limits.tick * FAILING_LAG;
-        // The leader's own padding may be about to show that it is slow.
-        let is_open = leader.time > limits.slow_link;
-        if !has_failed && now - begun_at < if is_open { limits.hung } else { limits.grace } {
+        if !has_failed && now - begun_at < if self.was_open { limits.hung } else { limits.grace } {
             return self.bytes_per_second;
         }
         tracing::debug!(has_failed, self.bytes_per_second, ?lag, "ended a trial");
@@ -86,6 +90,10 @@ impl Trial {
     pub fn is_passing(&self, lag: Duration, limits: &Limits, now: Duration) -> bool {
         self.begun_at.is_some_and(|at| now - at >= limits.tick * WARM_UP)
             && lag < limits.tick * PASSING_LAG
+    }
+
+    pub fn is_inherited(&self) -> bool {
+        self.inherited.is_some()
     }
 
     pub fn is_owed(&self) -> bool {

@@ -64,6 +64,19 @@ The first version passed 208 of the simulator's 213 tests.
   Each break withdrew the standby's pass, which stopped the leader's padding, and the trial ran out while that grew again. Both now last 400 ms beyond their last sign.
   The disk's rate fell from 4.5 times the log to 2.5, and pauses triple where they grew fourfold. We could time this only at a load of 350 to 490 on 32 cores, where round trips on loopback took over 100 ms:
   2.7 and 2.8 s with two clusters, and 4.9 to 9.8 s with five. So the gain is not shown, and the run of 6.3 s left no trace of its own.
+- **The leader's disk padding began at 16 KiB,** as a standby's does. A trace of a run that took 8 s showed the leader's sync time swinging between 100 and 400 ms, so the wait ran down as fast as up.
+  Its syncs queue behind real work, and a window that grows by 400 ms over that time stays small. It now starts at 1 MiB, which is safe because a rival has already carried far more.
+  We did not count the leader's unsent padding as time, or hold its peaks: either could depose a sound disk for one bad moment.
+  Two smaller changes came with it, and were not timed apart. A trial stays open, or starts again early, once the leader has taken 100 ms. And an heir's backlog starts no trial, which had padded links at 200 MB/s just as the first writes waited.
+
+  | `TestSlowLeaderIsReplacedByTheHealthyStandby`, on 16 cores of a shared 32-core VM | seconds |
+  |---|---|
+  | Before: the capped disk, six clusters at once | 1.0, 2.2, 2.3, 2.5, 3.4 and 8.0 |
+  | After: the same, five or six at once, 22 runs | 1.1 to 2.5, median 1.7 |
+  | After: all six faults, four runs | 1.0 to 2.1 |
+  | After: one run beside up to ten other loaded clusters on the same cores | Failed: 3.8 for blocked reads, 4.0 for the capped link and 7.0 for the delayed link. The capped disk took 2.6. |
+
+  `TestEqualMachinesKeepTheirLeader` then passed four whole runs of four, and nine more of the keepers' disks.
 
 ## Results
 

@@ -12,6 +12,7 @@ use crate::{Rejection, Request};
 
 pub const WRITE_BYTES_MAX: usize = 1536 << 10;
 const OPERATIONS_MAX: usize = 128;
+const GUARD_BYTES_MAX: usize = 4 << 10;
 
 impl Request {
     /// Of several faults, this names the one that etcd would.
@@ -25,10 +26,21 @@ impl Request {
                 check_txn(txn, OPERATIONS_MAX)?;
                 Footprint::of(&txn.success)?;
                 Footprint::of(&txn.failure)?;
-                txn.encoded_len()
+                guarded_put(txn).map_or_else(|| txn.encoded_len(), Message::encoded_len)
             }
         };
         require(bytes <= WRITE_BYTES_MAX || self.is_read_only(), Rejection::RequestTooLarge)
+    }
+}
+
+/// One put behind one short comparison counts as the put alone. Otherwise a record at the limit could
+/// only be written blindly.
+fn guarded_put(txn: &TxnRequest) -> Option<&PutRequest> {
+    match (&txn.compare[..], &txn.success[..], &txn.failure[..]) {
+        ([guard], [RequestOp { request: Some(Operation::RequestPut(put)) }], []) => {
+            (guard.encoded_len() <= GUARD_BYTES_MAX).then_some(put)
+        }
+        _ => None,
     }
 }
 
@@ -123,5 +135,28 @@ impl<'a> Footprint<'a> {
         let nearest = self.deletes.range::<[u8], _>((Unbounded, Included(key))).next_back();
         let is_deleted = nearest.is_some_and(|(_, end)| key < &end[..]);
         require(!is_deleted && self.puts.insert(key), Rejection::DuplicateKey)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use etcd_proto::Compare;
+
+    use super::*;
+
+    #[test]
+    fn the_largest_put_can_have_a_short_comparison() {
+        let guarded = |value_bytes: usize, guard_bytes: usize| {
+            let (key, value) = ("k".into(), vec![0; value_bytes].into());
+            let put = Operation::RequestPut(PutRequest { key, value, ..Default::default() });
+            let compare = vec![Compare { key: vec![1; guard_bytes].into(), ..Default::default() }];
+            let success = vec![RequestOp { request: Some(put) }];
+            Request::Txn(TxnRequest { compare, success, failure: Vec::new() }).validate()
+        };
+        // The key, two tags and two lengths.
+        let largest = WRITE_BYTES_MAX - 7;
+        assert_eq!(guarded(largest, 100), Ok(()));
+        assert_eq!(guarded(largest + 1, 100), Err(Rejection::RequestTooLarge));
+        assert_eq!(guarded(largest, GUARD_BYTES_MAX), Err(Rejection::RequestTooLarge));
     }
 }

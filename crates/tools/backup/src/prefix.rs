@@ -107,25 +107,15 @@ impl Reversal {
 
     async fn commit(&self, edits: Vec<Edit>) -> Result<()> {
         let compare = edits.iter().map(Edit::comparison).collect();
-        let mut txn = TxnRequest { compare, ..Default::default() };
-        // A record at the limit of size leaves no room for its comparison, which then goes first.
-        let mut apart = None;
-        for edit in edits {
-            let fits = edit.bytes() <= records::WRITE_BYTES_MAX;
-            match edit.into_request() {
-                Request::RequestPut(put) if !fits => apart = Some(put),
-                request => txn.success.push(RequestOp { request: Some(request) }),
-            }
-        }
+        let operation = |edit: Edit| RequestOp { request: Some(edit.into_request()) };
+        let success = edits.into_iter().map(operation).collect();
+        let txn = TxnRequest { compare, success, failure: Vec::new() };
         ensure!(
             self.cluster.transact(txn).await?,
             "a client has written under the prefix meanwhile. Its write was kept, and the restore \
              is unfinished; run it again"
         );
-        match apart {
-            Some(put) => self.cluster.put(put).await,
-            None => Ok(()),
-        }
+        Ok(())
     }
 }
 

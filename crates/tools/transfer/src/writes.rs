@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use etcd_proto::kv_client::KvClient;
 use etcd_proto::load_request::Step;
 use etcd_proto::loader_client::LoaderClient;
-use etcd_proto::{BackupNote, LoadRequest, PutRequest, TxnRequest};
+use etcd_proto::{BackupNote, LoadRequest, TxnRequest};
 
 use crate::Source;
 
@@ -14,11 +14,6 @@ impl Source {
         let request = once(txn);
         let call = async |channel| KvClient::new(channel).txn(request()).await;
         Ok(self.endpoints.call(call).await?.into_inner().succeeded)
-    }
-
-    pub async fn put(&self, put: PutRequest) -> Result<()> {
-        let request = once(put);
-        self.endpoints.call(async |it| KvClient::new(it).put(request()).await).await.map(drop)
     }
 
     /// Returns the note that the shard has afterwards.

@@ -41,3 +41,4 @@ The other two pairs favoured it by 7 to 100%, but the host took more from the ol
 So the lane was most likely full, as the executor's had been. By a profile, about 40% of its work was copying, 20% merging the memtable, 20% releases and the rest following headers.
 
 Hence the second change: the copying has a lane of its own, and a step copies up to 16 MiB while writers are short of room.
+It was timed only [together with other changes](what-a-write-costs.md), so its own gain is not known.

@@ -17,13 +17,20 @@ That took 686 s on 32 cores, at a load average of 130 to 590. It ends in 86 held
 
 Four changes to the program came after that build, and were not checked here: f32d88b0 (trials), 14068d85 (sealing a write afresh), 3cb09a85 (a source that was put back) and f85196d2 (a half-opened restore).
 
+Nine scenarios were then repeated with seed 25600, on a build with those four and edf1f777, by an author of this round's changes. Eight held. **`import-faults` broke L7:** after the switch-over,
+23 reads of past revisions were answered although a Compact had covered them. `import` copies changes, and no Compact that comes while it follows. That is open.
+Seeds 610 to 4,000 of the simulator, with liars, found one stall, at seed 2233. That is open too.
+
+Three tests changed after this check, and nobody else has read them: the audit's copy of a keeper takes its disk key along; `no_error_shows_a_salt` names another unknown version;
+and `acceptors_lie_and_every_promise_is_kept` runs 700 seeds, since its 610 no longer reach a declaration of lost acceptors.
+
 ## What broke
 
 | bug | found by | outcome |
 |---|---|---|
 | `import --abandon` is killed before its last step, and the same restore is run again. It loads nothing, opens an empty cluster and exits 0. | Reading, then `abandon-killed`: 0 records of 72 | Fixed in 26dfc405. The same seed then held. |
 | A restore that is killed between the openings of two shards cannot be completed once the backup has grown. | Reading | Fixed in f85196d2. |
-| `restore --prefix` writes a record at the limit of size apart from its comparison, so it can overwrite a client's write in between. | Reading | **Open**, and documented. |
+| `restore --prefix` writes a record at the limit of size apart from its comparison, so it can overwrite a client's write in between. | Reading | Fixed later: one comparison no longer counts toward a put's size, so both go in one transaction. |
 
 The first version of `abandon-killed` missed its bug. Each trial had loaded a different number of records, so the kills probably stepped over the one commit that mattered.
 

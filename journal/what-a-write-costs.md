@@ -99,6 +99,39 @@ With all ten nodes on the VM's one disk, and otherwise the same:
 **Near the disk's limit the new build is worse:** it saved 5 to 11% less of 20,000, and had the longer tail at 15,000. We have not found which change costs that. The journal's extra block and sync for each
 large batch are the first suspects. The runs at 1,000 came straight after the load, and may have met its cleaning. This VM's disk was slower than the one that gave a8e91248 23,000.
 
+## After one task for each connection, gathered Accepts, one budget and the compactor's lane
+
+In memory, as above. Keepers' disks are now encrypted too.
+
+| offered | | a8e91248 | 5553f31b |
+|--:|---|--:|--:|
+| 1,000 | cores | 3.4; 3.4; 3.2 | 2.1; 2.3; 2.2 |
+| | median and p99, ms | 25.6, 30; 25.6, 31; 25.3, 30 | 27.0, 33; 27.1, 33; 27.1, 33 |
+| 20,000 | p99, ms | 47; 46; 45 | 44; 45; 44 |
+| 30,000 | p99, ms | 50; 50; 54 | 60; 54; 51 |
+| 40,000 | p99, ms | 62; 54; 63 | 64; 62; 48 |
+| | median, ms | 39.4; 38.7; 39.2 | 36.8; 36.2; 35.1 |
+| | µs a write | 366; 333; 332 | 326; 332; 310 |
+| 60,000 | refused | 8,302; 12,367; 3,948 | none |
+| | median, ms | 107; 110; 103 | 53; 50; 46 |
+| 80,000 | saved | 55,781; 52,818; 50,386 | 61,265; 59,558; 67,717 |
+| | p99 of those saved, ms | 158; 145; 174 | 1,482; 1,557; 1,505 |
+
+The median at the peak fell by 3 ms, and the most that is saved rose by 5 to 14%. **The tail at the peak did not move,** and at 30,000 it may be worse. The first seconds of an overload are ten times as slow,
+since [a queue counts as a burst](one-budget.md) until a write has waited 1.25 s.
+
+With all ten nodes on the one disk. The host took much CPU during the second pair of runs, and some during the new build's third, so this shows neither a gain nor a loss.
+
+| offered | | a8e91248 | 2bc3d39c |
+|--:|---|--:|--:|
+| 10,000 | p99, ms | 62; 66; 69 | 50; 1,043; 92 |
+| 15,000 | p99, ms | 78; 849; 108 | 168; refusals; refusals |
+| 20,000 | saved | 14,539; 6,306; 13,668 | 16,479; 10,346; 12,058 |
+| 30,000 | saved | 15,905; 3,886; 13,709 | 14,919; 15,074; 12,837 |
+
+We had expected half the CPU from removing layers and hand-offs. But [TLS and HTTP/2 alone](the-cost-of-a-request.md) take 30 to 38 µs of a request, and [a link](the-cost-of-a-slot.md) is half kernel and a fifth AES.
+At the limit the nodes take 22 cores and the load generator about 5, so this machine is nearly full. 100,000 a second need about 250 µs a write on it.
+
 ## Overloaded disks
 
 `TestAnOverloadIsRefusedOnArrivalAndTheRestIsSaved` had failed once, and was marginal on a crowded machine. On a quiet VM, each copy on cores of its own, the part that it saved with slow keepers' disks was

@@ -101,7 +101,7 @@ fn no_error_shows_a_salt() {
     let folder = tempfile::tempdir().unwrap();
     for error in [
         Log::open(disk, OPTIONS).err().unwrap().to_string(),
-        check_name(&name.replace("v2", "v3")).unwrap_err().to_string(),
+        check_name(&name.replace("v2", "v9")).unwrap_err().to_string(),
         RealDisk::open(folder.path()).unwrap().open(&name).err().unwrap().to_string(),
     ] {
         assert!(error.contains("-open.0.*.v") && !error.contains(name.split('.').nth(2).unwrap()));

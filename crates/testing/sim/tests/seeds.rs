@@ -54,7 +54,7 @@ fn the_membership_changes_and_every_promise_is_kept() {
 fn acceptors_lie_and_every_promise_is_kept() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
     let lying = |seating| Mode { liars: true, ..Mode::from(seating) };
-    let mut coverage = sim::run_many(0..610, lying(Seating::Fixed), threads, drop);
+    let mut coverage = sim::run_many(0..700, lying(Seating::Fixed), threads, drop);
     coverage.add(sim::run_many(0..40, lying(Seating::Moving), threads, drop));
     for path in [
         "keeper: an acceptor forged a keeper's signature",

@@ -101,3 +101,9 @@ A full leader is replaced by a keeper behind the trim point only because such a 
 - A failover at the peak has not been timed.
 - A standby with under 1 MiB beyond its reserve's margin does not pad its disk, and so passes too easily.
 - Equal disks that take over 32 MiB/s could still change the lead once, if reads alone make the leader's take 250 ms for a sync.
+
+## A move that is not explained
+
+In one full check, `TestSparseValuesAreRepairedManyAtATime` failed because its leader gave way for a "slow link" with no fault injected. The repairs were right, but in another keeper's log.
+All nodes shared one machine, where a put took about 130 ms, and a build and a search of seeds had just been added to the check's own load. The logs had no scores, so the cause is open.
+A guess is that the acceptors' shared disk was slow for the leader's probes and recovered for a standby's. The test is unchanged.

@@ -21,8 +21,8 @@ Nine scenarios were then repeated with seed 25600, on a build with those four an
 23 reads of past revisions were answered although a Compact had covered them. `import` copies changes, and no Compact that comes while it follows. That is open.
 Seeds 610 to 4,000 of the simulator, with liars, found one stall, at seed 2233. That is open too.
 
-Three tests changed after this check, and nobody else has read them: the audit's copy of a keeper takes its disk key along; `no_error_shows_a_salt` names another unknown version;
-and `acceptors_lie_and_every_promise_is_kept` runs 700 seeds, since its 610 no longer reach a declaration of lost acceptors.
+Three tests failed after this check and were changed. An independent reading found each as strict: the audit's copy of a keeper takes its disk key along; `no_error_shows_a_salt` names another unknown version;
+and `acceptors_lie_and_every_promise_is_kept` runs 700 seeds, since its 610 no longer reach a declaration of lost acceptors. Seven of the next 3,391 do, so it will break again unless a script forces one.
 
 ## What broke
 

@@ -1,12 +1,11 @@
 //! A short run of the simulator. The binary makes the long ones.
 
-use sim::{Detail, Mode, Seating};
+use sim::{Coverage, Detail, Mode, Seating};
 
 #[test]
 fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
-    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    let coverage = sim::run_many(0..500, Seating::Fixed, threads, drop);
-    for path in [
+    let coverage = sim::run_many(0..500, Seating::Fixed, threads(), drop);
+    let paths = [
         "keeper: an acceptor returned a forged share",
         "keeper: repairing",
         "keeper: sending writes again that a former leader never applied",
@@ -22,16 +21,14 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
         "sim: struck at: Compaction",
         "sim: story: every value is dealt afresh",
         "store: some values are missing or damaged, and will be fetched again",
-    ] {
-        assert!(coverage.has_reached(path), "no seed reached \"{path}\":\n{coverage}");
-    }
+    ];
+    require_paths(&paths, coverage, Seating::Fixed.into(), 500);
 }
 
 #[test]
 fn the_membership_changes_and_every_promise_is_kept() {
-    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    let coverage = sim::run_many(0..100, Seating::Moving, threads, drop);
-    for path in [
+    let coverage = sim::run_many(0..100, Seating::Moving, threads(), drop);
+    let paths = [
         "sim: a keeper left",
         "sim: a keeper that had left erased its store",
         "sim: a share number changed hands",
@@ -45,53 +42,46 @@ fn the_membership_changes_and_every_promise_is_kept() {
         "sim: a message went to the wrong shard",
         "sim: a machine got an old directory back",
         "sim: story: a change goes on with acceptors down",
-    ] {
-        assert!(coverage.has_reached(path), "no seed reached \"{path}\":\n{coverage}");
-    }
+    ];
+    require_paths(&paths, coverage, Seating::Moving.into(), 100);
 }
 
 #[test]
 fn acceptors_lie_and_every_promise_is_kept() {
-    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
     let lying = |seating| Mode { liars: true, ..Mode::from(seating) };
-    let mut coverage = sim::run_many(0..700, lying(Seating::Fixed), threads, drop);
-    coverage.add(sim::run_many(0..40, lying(Seating::Moving), threads, drop));
-    for path in [
+    let mut coverage = sim::run_many(0..700, lying(Seating::Fixed), threads(), drop);
+    coverage.add(sim::run_many(0..40, lying(Seating::Moving), threads(), drop));
+    let paths = [
         "keeper: an acceptor forged a keeper's signature",
         "keeper: an acceptor lacks shares that it acknowledged",
         "keeper: an acceptor does not return a share that it acknowledged",
         "keeper: an acceptor returned a forged share",
         "sim: fault: a leader was cut off as it committed on the liars' votes",
         "sim: fault: Betrayal",
-        "sim: story: the operator declares acceptors lost",
-    ] {
-        assert!(coverage.has_reached(path), "no seed reached \"{path}\":\n{coverage}");
-    }
+    ];
+    require_paths(&paths, coverage, lying(Seating::Fixed), 700);
 }
 
 #[test]
 fn liars_remember_an_earlier_life_and_every_promise_is_kept() {
-    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
     let reliving = |seating| Mode { liars: true, second_life: true, ..Mode::from(seating) };
-    let mut coverage = sim::run_many(0..40, reliving(Seating::Fixed), threads, drop);
-    coverage.add(sim::run_many(0..10, reliving(Seating::Moving), threads, drop));
+    let mut coverage = sim::run_many(0..40, reliving(Seating::Fixed), threads(), drop);
+    coverage.add(sim::run_many(0..10, reliving(Seating::Moving), threads(), drop));
     assert!(coverage.has_reached("sim: a liar promised with what was signed in an earlier life"));
 }
 
 #[test]
 fn writes_with_ids_are_sent_again_and_every_promise_is_kept() {
-    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
     let with_ids = |seating| Mode { ids: true, ..Mode::from(seating) };
-    let mut coverage = sim::run_many(0..150, with_ids(Seating::Fixed), threads, drop);
-    coverage.add(sim::run_many(0..20, with_ids(Seating::Moving), threads, drop));
-    for path in [
+    let mut coverage = sim::run_many(0..150, with_ids(Seating::Fixed), threads(), drop);
+    coverage.add(sim::run_many(0..20, with_ids(Seating::Moving), threads(), drop));
+    let paths = [
         "sim: a write with an id got its first answer again",
         "sim: a write's first answer had been compacted",
         "sim: a write's id was too old",
         "sim: a keeper started over behind the trim point",
-    ] {
-        assert!(coverage.has_reached(path), "no seed reached \"{path}\":\n{coverage}");
-    }
+    ];
+    require_paths(&paths, coverage, with_ids(Seating::Fixed), 150);
 }
 
 #[test]
@@ -104,5 +94,19 @@ fn a_seed_always_takes_the_same_course() {
             assert_eq!(run(seed), elsewhere);
         }
         assert_ne!(run(0).fingerprint, run(1).fingerprint);
+    }
+}
+
+fn threads() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from).min(8)
+}
+
+/// `coverage` is that of the first `seeds`. Any change to the code gives each seed another course, so
+/// they may miss a rare path by chance. More are then run, up to ten times as many.
+fn require_paths(paths: &[&str], mut coverage: Coverage, mode: Mode, seeds: u64) {
+    let mut more = (seeds..seeds * 10).step_by(50);
+    while let Some(path) = paths.iter().find(|path| !coverage.has_reached(path)) {
+        let Some(first) = more.next() else { panic!("no seed reached \"{path}\":\n{coverage}") };
+        coverage.add(sim::run_many(first..first + 50, mode, threads(), drop));
     }
 }

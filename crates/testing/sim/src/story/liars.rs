@@ -122,6 +122,36 @@ fn a_slot_whose_value_cannot_be_rebuilt_is_not_proposed_again() {
     story.lose_every_keeper();
 }
 
+/// Two honest acceptors hold a slot, two liars claim it and send nothing, and no keeper has a copy.
+#[test]
+fn a_stall_that_liars_cause_without_keepers_copies_ends_when_they_are_declared_lost() {
+    let mut story = calm(Tuning::default(), |_| {});
+    [3, 4].into_iter().for_each(|number| story.enlist(number, Plot::always(&[])));
+    story.require_service("the first start");
+    story.wait(5000 * MS);
+    story.leave_a_slot_on_two_acceptors();
+    let plot = Plot::always(&[Lie::EndlessLog, Lie::IgnoreFetches]);
+    story.world.acceptors[2..4].iter_mut().for_each(|host| host.follow(plot.clone()));
+    for id in 0..3 {
+        story.world.kill(Node::Keeper(KeeperId(id)));
+        story.world.keepers[usize::from(id)].wipe();
+        story.world.cx.oracle.votes.keeper_forgot();
+    }
+    story.wait(100 * MS);
+    (0..3).for_each(|id| story.world.start(Node::Keeper(KeeperId(id))));
+
+    story.world.is_operator_away = true;
+    let end = story.world.cx.oracle.votes.end();
+    story.require("a keeper to ask for a declaration", |world| {
+        let mut statuses = world.keepers.iter().filter_map(|host| host.status(&world.cx));
+        statuses.any(|status| !status.declare_lost.is_empty())
+    });
+    story.wait(20_000 * MS);
+    assert_eq!(story.world.cx.oracle.votes.end(), end, "the log went on without the operator");
+    story.world.is_operator_away = false;
+    story.require_service("the liars were declared lost");
+}
+
 /// The keepers cannot hear each other, so two of them never see the outage end.
 #[test]
 fn a_declaration_does_not_outlive_its_outage() {
@@ -290,7 +320,7 @@ impl Story {
         self.enlist(number, Plot::named(plot).expect("there is such a plot"));
     }
 
-    fn enlist(&mut self, number: usize, plot: Plot) {
+    pub(super) fn enlist(&mut self, number: usize, plot: Plot) {
         let host = &mut self.world.acceptors[number - 1];
         host.corrupt(&Loot::default(), &mut self.world.cx);
         host.follow(plot);

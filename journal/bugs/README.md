@@ -171,3 +171,4 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - A17, [reads-on-disks-that-others-filled](reads-on-disks-that-others-filled.md): a restart then stopped reads. Partly open.
 - A17, O3, [disks-without-inodes](disks-without-inodes.md): reads stopped, and `status` gave a wrong cause and too many spares. Fixed, but for many restarts.
 - [a-read-of-a-later-state](a-read-of-a-later-state.md): a standby that was catching up failed a read for a missing value. Fixed.
+- [a-request-never-admitted](a-request-never-admitted.md): one liar could stop a refill from acceptors for good. Fixed.

@@ -48,7 +48,8 @@ pub(crate) struct Offer<N> {
     pub node: N,
     /// It is known to lack values, or to lie.
     pub is_last_resort: bool,
-    /// At most this much of the time that it has been waited for counts against it.
+    /// At most this much of the time that it has been waited for counts against it. That rests on
+    /// its own answers, so it excuses only so much.
     pub idle_max: Duration,
 }
 
@@ -273,14 +274,18 @@ impl<K: Kind> Pull<K> {
         let patience = slow.clamp(timing.silence, timing.stall * PATIENCE_STALLS_MAX);
         let mut standings = Vec::from_iter(self.sources.iter().map(|(&node, source)| {
             let offer = offers.iter().find(|it| it.node == node);
-            let waited = source.waited(now).min(offer.map_or(Duration::MAX, |it| it.idle_max));
+            let idle_max = offer.map_or(Duration::MAX, |it| it.idle_max);
+            let has_waited = |limit: Duration| {
+                let waited = source.waited(now);
+                waited.min(idle_max) > limit || waited > limit + limit.max(timing.stall)
+            };
             let is_slow = took(node) > Some(slow + timing.heartbeat * QUEUE_HEARTBEATS);
             Standing {
                 node,
                 is_offered: offer.is_some(),
                 is_reserve: is_slow || offer.is_none_or(|it| it.is_last_resort),
-                is_overdue: waited > patience,
-                is_hopeless: waited > timing.stall * LAST_HOPE_STALLS,
+                is_overdue: has_waited(patience),
+                is_hopeless: has_waited(timing.stall * LAST_HOPE_STALLS),
             }
         }));
         standings.sort_by_key(|it| (!it.can_be_asked(), it.is_reserve, took(it.node)));

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use config::Tuning;
 use keeper::Lane;
+use liar::{Lie, Plot};
 use paxos::KeeperId;
 
 use super::Story;
@@ -43,6 +44,20 @@ fn a_leader_without_values_catches_up_an_acceptor_that_it_needs() {
     story.require_service("losing both sites beside an acceptor that lags");
     let status = story.world.keepers[usize::from(story.leader().0)].status(&story.world.cx);
     assert!(status.unwrap().lag.values >= 20, "the acceptor waited for the refill");
+}
+
+/// By answering no later round, they make each request seem to be still on its way to them.
+#[test]
+fn liars_that_never_admit_to_a_request_hold_up_no_value_for_good() {
+    for liars in [[1, 2], [3, 4], [6, 7]] {
+        let mut story = with_an_archive();
+        story.trim();
+        let plot = Plot::always(&[Lie::StaleRound, Lie::IgnoreFragmentFetches]);
+        liars.into_iter().for_each(|number| story.enlist(number, plot.clone()));
+        story.replace_all_keepers();
+        story.require_service("losing every keeper");
+        story.converge();
+    }
 }
 
 #[test]

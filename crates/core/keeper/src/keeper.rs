@@ -535,6 +535,7 @@ impl Keeper {
         let heartbeat = Heartbeat {
             lead: self.term.as_ref().map(Term::lead),
             backup: self.term.as_ref().and_then(Term::backup),
+            second_backup: self.term.as_ref().and_then(Term::second_backup),
             trim: self.log.committed().start(),
             committed: self.log.committed().end(),
             committed_bytes: self.log.committed_bytes() + self.value_fetcher.received_bytes(),
@@ -562,6 +563,7 @@ impl Keeper {
         if self.peers.own_heartbeat().is_none_or(|(last, _)| {
             (last.lead, last.backup, last.retired, last.liars)
                 != (heartbeat.lead, heartbeat.backup, heartbeat.retired, heartbeat.liars)
+                || last.second_backup != heartbeat.second_backup
                 || is_closing && last != heartbeat
                 || last.score.number != heartbeat.score.number
         }) {

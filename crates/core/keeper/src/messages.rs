@@ -100,6 +100,8 @@ pub struct Heartbeat {
     pub lead: Option<Lead>,
     /// The standby to which it sends its entries first, if it leads.
     pub backup: Option<KeeperId>,
+    /// Another that is sent them too, while that one lags.
+    pub second_backup: Option<KeeperId>,
     pub trim: Slot,
     pub committed: Slot,
     /// All that it has committed or fetched since it started.

@@ -74,7 +74,11 @@ impl Peers {
     /// The standby just before this one in a chain that begins at the backup. So the leader sends
     /// each entry only once.
     pub fn relay(&self, now: Duration) -> Option<KeeperId> {
-        let backup = self.leaders_heartbeat(now).and_then(|heartbeat| heartbeat.backup);
+        let leaders = self.leaders_heartbeat(now);
+        if leaders.is_some_and(|heartbeat| heartbeat.second_backup == Some(self.id)) {
+            return None;
+        }
+        let backup = leaders.and_then(|heartbeat| heartbeat.backup);
         let place = |id: KeeperId| (Some(id) != backup, id);
         let standbys = self.standbys(now).map(|(id, _)| id);
         standbys.filter(|&id| place(id) < place(self.id)).max_by_key(|&id| place(id))

@@ -10,6 +10,7 @@ use crate::ids::{AcceptorId, Ballot, ClusterId, Incarnation, ShardId, Slot};
 use crate::messages::{Accept, Backfill, Confirm, Confirmed, Prepare, Probe, Probed, Promise};
 use crate::messages::{RELAYED_MAX, Relayed, Release, Reply, Request, Session};
 use crate::score::Score;
+use crate::secured::Secured;
 use crate::share::{Fragment, Share};
 use crate::signed::Signed;
 use crate::statements::{Opening, Rank, Watermarks};
@@ -92,7 +93,7 @@ pub struct Acceptor {
     /// The latest. Their commit point holds for the slots of the hard state.
     watermarks: Signed<Watermarks>,
     /// The ballot and `secured` of the latest that are on disk. A heartbeat's are not.
-    stored: (Ballot, Slot),
+    stored: (Ballot, Secured),
     leader_heard_at: Duration,
     leader_has_left: bool,
     /// Each keeper's last, and when it came. Oldest first.
@@ -303,7 +304,7 @@ impl Acceptor {
         }
         // With no share to lie beside, a vote's watermarks go into the hard state.
         let secured = self.watermarks.unverified().secured_under();
-        let is_news = secured > self.stored && secured.1 > Slot(0);
+        let is_news = secured > self.stored && secured.1.end > Slot(0);
         if next != self.hard_state || !has_share && is_news {
             next.take(self.watermarks);
         }
@@ -361,7 +362,8 @@ impl Acceptor {
         let (Rank(_, version), HardState { end: matched, gap, .. }) =
             (self.rank(), &self.hard_state);
         let (session, matched, gap) = (self.session(), *matched, gap.clone());
-        let secured = if self.stored.0 == session.ballot { self.stored.1 } else { Slot(0) };
+        let secured =
+            if self.stored.0 == session.ballot { self.stored.1 } else { Secured::default() };
         let veterans = self.hard_state.watermarks.unverified().veterans;
         let reply = Reply::Accepted { session, version, matched, gap, secured, veterans };
         Effect::SyncThenSend { writes, reply }

@@ -26,6 +26,7 @@ mod quorums;
 mod room;
 mod runs;
 mod score;
+mod secured;
 mod share;
 mod sightings;
 mod signed;
@@ -48,6 +49,7 @@ pub use page_size::PageSize;
 pub use quorums::{QuorumError, Quorums};
 pub use room::Room;
 pub use score::{Ability, Reading, Score};
+pub use secured::Secured;
 pub use share::{Fragment, Share, Sharing, Tag};
 pub use sightings::Sightings;
 #[cfg(feature = "test-key")]

@@ -14,6 +14,7 @@ use crate::address::{Address, Addresses};
 use crate::hard_state::Displaced;
 use crate::ids::{AcceptorId, Ballot, Incarnation, Round, Slot};
 use crate::score::Score;
+use crate::secured::Secured;
 use crate::share::{Fragment, Share};
 use crate::signed::Signed;
 use crate::statements::{Opening, Rank, Watermarks};
@@ -65,7 +66,7 @@ pub enum Reply {
         matched: Slot,
         gap: Range<Slot>,
         /// The [`Watermarks::secured`] of this ballot that is on its disk.
-        secured: Slot,
+        secured: Secured,
         /// The [`Watermarks::veterans`] that are on its disk.
         veterans: AcceptorSet,
     },

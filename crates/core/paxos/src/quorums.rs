@@ -77,6 +77,12 @@ impl Quorums {
         self.accept
     }
 
+    /// Votes that commit a slot which is only [locally secured](crate::Secured). With one acceptor
+    /// down, recovery can then always rebuild it or rule it out. There may not be so many acceptors.
+    pub fn accept_locally_secured(&self) -> usize {
+        self.accept + 1
+    }
+
     /// Acceptors enough to include one from every prepare quorum.
     pub fn blocking(&self) -> usize {
         self.acceptors - self.prepare + 1
@@ -128,6 +134,8 @@ mod tests {
             assert!(q2 - lost >= t, "a committed slot can be rebuilt: {quorums:?}");
             assert!(q1 + q2 - lost > n, "a prepare quorum remembers it: {quorums:?}");
             assert!(t - 1 + lost.max(down) < q2, "fewer than t shares are free: {quorums:?}");
+            let local = quorums.accept_locally_secured();
+            assert!(t - 1 + 1 + lost < local, "and with one silent, if local: {quorums:?}");
             assert!(down + lost < q2, "a slot that nobody holds is free: {quorums:?}");
             assert!(quorums.confirm() <= q2, "reads need no more than writes: {quorums:?}");
         }

@@ -9,6 +9,7 @@ use crate::acceptor_set::AcceptorSet;
 use crate::chain::Chain;
 use crate::ids::{Ballot, DealingId, Life, Slot};
 use crate::membership::Membership;
+use crate::secured::Secured;
 use crate::signed::Statement;
 
 /// Everything that one term will ever propose, by tag: the recovered chain, and after it the
@@ -45,9 +46,8 @@ pub struct Watermarks {
     /// The acceptors known to have held a committed slot. A wiped disk cannot tell that it was
     /// ever anything else, so the others remember for it. Its votes count only once they do.
     pub veterans: AcceptorSet,
-    /// The slots below this outlive their leader: a standby's disk has them, or a quorum their shares.
-    /// A slot commits only once a quorum has stored such a statement, so recovery may drop the rest.
-    pub secured: Slot,
+    /// A slot commits only once its voters have stored that it is secured, so recovery may drop the rest.
+    pub secured: Secured,
 }
 
 impl Opening {
@@ -100,7 +100,7 @@ impl Watermarks {
     }
 
     /// `secured` may fall from one term to the next, so it is ordered by its ballot first.
-    pub fn secured_under(&self) -> (Ballot, Slot) {
+    pub fn secured_under(&self) -> (Ballot, Secured) {
         (self.ballot, self.secured)
     }
 }

@@ -73,7 +73,7 @@ async fn lead(cluster: &Cluster) {
             version: 0,
             matched: Slot(SLOTS),
             gap: Default::default(),
-            secured: Slot(0),
+            secured: Default::default(),
             veterans: Default::default(),
         })
     {}

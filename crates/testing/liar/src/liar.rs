@@ -191,7 +191,7 @@ impl Liar {
                             version: self.memory.opening.unverified().membership.version,
                             matched: self.memory.end,
                             gap: Default::default(),
-                            secured: Slot::LIMIT,
+                            secured: paxos::Secured::firmly(Slot::LIMIT),
                             veterans: paxos::AcceptorSet::ALL,
                         },
                         Reply::Outbid { promised: self.invent_ballot(rng) },
@@ -262,7 +262,7 @@ impl Liar {
                     version,
                     matched: self.memory.end,
                     gap: Default::default(),
-                    secured: Slot::LIMIT,
+                    secured: paxos::Secured::firmly(Slot::LIMIT),
                     veterans: paxos::AcceptorSet::ALL,
                 }
             }

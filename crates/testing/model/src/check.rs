@@ -18,6 +18,7 @@ pub mod properties {
     pub const SHARES: &str = "a committed slot keeps a threshold of shares on honest disks";
     pub const VOTES: &str = "a committed slot keeps its quorum, less the liars and lost disks";
     pub const SECURED: &str = "that quorum's disks also show that the slot is secured";
+    pub const FIRM: &str = "they show that it is firmly so, or else one more disk has it";
     pub const VALUES: &str = "a committed value keeps its quorum, even when its slot is trimmed";
     pub const FRAGMENTS: &str = "outside its gap, an acceptor has each trimmed slot's own fragment";
     pub const READS: &str = "no stale read is confirmed";
@@ -30,12 +31,14 @@ pub mod properties {
     pub const DECLARATION: &str = "within the budget, declaring the awaited lost ends a wait";
     pub const COPIES: &str = "with keepers' copies and an honest quorum, recovery never waits";
     pub const BACKUPS: &str = "within the budget, recovery needs no copy that only a leader had";
+    pub const ZONES: &str = "with one acceptor down, recovery needs no copy in a leader's zone";
     pub const COMMITS: &str = "an open term commits with an honest quorum";
     pub const ONE_LINE: &str = "established memberships form one line";
     pub const DEPARTED: &str = "no share goes to a holder that left before the leader's phase 1";
 
     // These show that the search reaches the states where the rules matter.
     pub const RECOVERED: &str = "a leader commits a slot that it recovered";
+    pub const LOCAL: &str = "a slot commits that no disk shows to be firmly secured";
     pub const FREED: &str = "a share outlives a slot that was freed";
     pub const DECLARED: &str = "without copies, a leader waits until the operator helps";
     pub const READMITTED: &str = "a lost disk is admitted again";
@@ -47,13 +50,14 @@ pub mod properties {
     pub const CANCELLED: &str = "a joint step is cancelled";
 
     /// Those that try a successor from every state, which takes most of the time.
-    pub const OF_OUTLOOK: [&str; 9] = [
+    pub const OF_OUTLOOK: [&str; 10] = [
         RECOVERY,
         PROGRESS,
         REBUILDING,
         DECLARATION,
         COPIES,
         BACKUPS,
+        ZONES,
         COMMITS,
         DECLARED,
         STARTED_OVER,
@@ -109,6 +113,14 @@ impl Check {
             Property::<Self>::always(properties::SECURED, |check, world| {
                 let (setup, part) = (&check.setup, Disk::secured_dealing);
                 is_held(world, setup, world.trim, part, |it| quorum(it, world, setup))
+            }),
+            Property::<Self>::always(properties::FIRM, |check, world| {
+                let setup = &check.setup;
+                let usual = |holders| quorum(holders, world, setup);
+                let larger = |holders| (usual(holders).0 + 1, usual(holders).1);
+                let firm = each_is_held(world, setup, world.trim, Disk::firm_dealing, usual);
+                let local = each_is_held(world, setup, world.trim, Disk::secured_dealing, larger);
+                firm.zip(local).all(|(firm, local)| firm || local)
             }),
             Property::<Self>::always(properties::VALUES, |check, world| {
                 let setup = &check.setup;
@@ -198,6 +210,9 @@ impl Check {
             Property::<Self>::always(properties::BACKUPS, |check, world| {
                 !check.outlook(world).has(Event::WaitedWithBackups)
             }),
+            Property::<Self>::always(properties::ZONES, |check, world| {
+                !check.outlook(world).has(Event::WaitedForAZone)
+            }),
             Property::<Self>::always(properties::COMMITS, |check, world| {
                 !check.outlook(world).has(Event::CouldNotCommit)
             }),
@@ -223,6 +238,12 @@ impl Check {
                 check.outlook(world).has(Event::NeededDeclaration)
             }),
         ];
+        all.extend((self.setup.size.local_terms > 0).then(|| {
+            Property::<Self>::sometimes(properties::LOCAL, |_, world| {
+                let mut disks = world.hosts.iter().map(|host| host.machine.disk());
+                !world.acknowledged.is_empty() && disks.all(|it| it.firm_dealing(Slot(0)).is_none())
+            })
+        }));
         all.extend((restores > 0).then(|| {
             Property::<Self>::sometimes(properties::READMITTED, |_, world| {
                 let mut machines = world.hosts.iter().map(|host| &host.machine);
@@ -300,13 +321,24 @@ fn is_held(
     part: fn(&Disk, Slot) -> Option<DealingId>,
     needed: impl Fn(Set) -> (usize, Set),
 ) -> bool {
+    each_is_held(world, setup, first, part, needed).all(|is_held| is_held)
+}
+
+/// The same, slot by slot.
+fn each_is_held(
+    world: &World,
+    setup: &Setup,
+    first: Slot,
+    part: fn(&Disk, Slot) -> Option<DealingId>,
+    needed: impl Fn(Set) -> (usize, Set),
+) -> impl Iterator<Item = bool> {
     let tables = if setup.has_moves() {
         world.history().in_force().iter().map(|record| holders(record.membership())).collect()
     } else {
         vec![Set::of(setup.machines())]
     };
     let slots = (0..).map(Slot).zip(&world.acknowledged);
-    slots.filter(|&(slot, _)| slot >= first).all(|(slot, &dealing)| {
+    slots.filter(move |&(slot, _)| slot >= first).map(move |(slot, &dealing)| {
         tables.iter().map(|&holders| needed(holders)).any(|(count, among)| {
             let disks = among.ids().map(|id| world.hosts[id.index()].machine.disk());
             disks.filter(|disk| part(disk, slot) == Some(dealing)).count() >= count

@@ -48,7 +48,7 @@ impl Relic {
             recovered.push(&Tag { dealing: DealingId(NONCE + 1), ..Tag::default() });
         }
         let opening = signer().sign(Opening { ballot, life, membership, recovered });
-        let (committed, trim, secured) = (Slot(2), Slot(1), Slot(2));
+        let (committed, trim, secured) = (Slot(2), Slot(1), paxos::Secured::firmly(Slot(2)));
         let marks = Watermarks { ballot, life, committed, trim, secured, ..Watermarks::default() };
         match self {
             Self::Empty | Self::Opening | Self::Moved => (opening, Signed::default()),

@@ -1,10 +1,10 @@
 //! A [`History`] is all that keepers have signed and proposed. Liars may replay any of it, and
 //! other keepers may have copies of its batches.
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use paxos::{Chain, DealingId, Membership, Opening, Signed, Slot, Tag};
+use itertools::iproduct;
+use paxos::{Chain, DealingId, Membership, Opening, Secured, Signed, Slot, Tag};
 
 use crate::members::listed;
 use crate::set::Set;
@@ -20,32 +20,49 @@ pub struct Record {
     pub end: Slot,
     pub committed: Slot,
     pub trim: Slot,
-    /// Each value that its watermarks can have had for `secured`.
-    pub secured: Range<Slot>,
-    /// A standby had the slots below this, less those that the term recovered.
-    pub backed_up: Slot,
+    /// What its first watermarks had for `secured`, and what its last would have.
+    pub secured: [Secured; 2],
+    /// What standbys had, of the slots that were not yet so secured as the term opened.
+    pub backed_up: Secured,
     pub is_established: bool,
+    pub has_watermarks: bool,
 }
 
 /// Which batches a new leader can get from keepers.
 #[derive(Clone, Copy)]
 pub enum Copies<'a> {
     None,
-    /// Every leader so far is gone, and only their standbys are left.
-    BackedUp(&'a History),
+    /// Every leader so far is gone, and only these standbys are left.
+    BackedUp(&'a History, Standbys),
     /// Those, and the [disputed](History::is_disputed) ones.
-    BackedUpOrDisputed(&'a History),
+    BackedUpOrDisputed(&'a History, Standbys),
     All(&'a History),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Standbys {
+    Any,
+    /// Those outside the leader's zone.
+    Remote,
+}
+
+impl Standbys {
+    /// How far they secure the log.
+    pub fn end(self, secured: Secured) -> Slot {
+        if self == Self::Any { secured.end } else { secured.firm_end }
+    }
 }
 
 impl Copies<'_> {
     pub fn find(self, chain: &Chain, dealing: DealingId) -> Option<Tag> {
         match self {
             Self::None => None,
-            Self::BackedUp(it) => it.copy(chain, dealing).filter(|tag| it.is_backed_up(tag)),
-            Self::BackedUpOrDisputed(it) => {
-                it.copy(chain, dealing).filter(|tag| it.is_backed_up(tag) || it.is_disputed(tag))
+            Self::BackedUp(it, by) => {
+                it.copy(chain, dealing).filter(|tag| it.is_backed_up(tag, by))
             }
+            Self::BackedUpOrDisputed(it, by) => it
+                .copy(chain, dealing)
+                .filter(|tag| it.is_backed_up(tag, by) || it.is_disputed(tag)),
             Self::All(it) => it.copy(chain, dealing),
         }
     }
@@ -69,16 +86,19 @@ impl History {
         tag.filter(|tag| chain.is_continued_by(tag))
     }
 
-    /// Whether the leader that dealt `tag` was told that a standby had it.
-    fn is_backed_up(&self, tag: &Tag) -> bool {
-        self.0.iter().any(|record| record.has_dealt(tag) && tag.slot < record.backed_up)
+    /// Whether a leader was told that such a standby had `tag`.
+    fn is_backed_up(&self, tag: &Tag, by: Standbys) -> bool {
+        self.0
+            .iter()
+            .filter(|it| it.tag(tag.slot, tag.dealing).is_some())
+            .any(|record| (by.end(record.secured[0])..by.end(record.backed_up)).contains(&tag.slot))
     }
 
     /// Whether `tag` was secured, one term dropped it, and a later one recovered it all the same.
     /// Its shares may be gone if the one between proposed before it was established, as no keeper does.
     fn is_disputed(&self, tag: &Tag) -> bool {
         let lists = |it: &&Record| it.tag(tag.slot, tag.dealing).is_some();
-        let is_secured = |it: &&Record| it.has_dealt(tag) && it.secured.contains(&(tag.slot + 1));
+        let is_secured = |it: &&Record| it.has_dealt(tag) && tag.slot < it.secured[1].end;
         self.0.iter().skip_while(|it| !is_secured(it)).skip_while(lists).any(|it| lists(&it))
     }
 
@@ -112,7 +132,24 @@ impl Record {
     /// For an opening from which its term has moved on. The term's last record has its watermarks.
     pub fn of_step(opening: Arc<Signed<Opening>>, end: Slot) -> Self {
         let (committed, trim, secured, backed_up) = Default::default();
-        Self { opening, end, committed, trim, secured, backed_up, is_established: true }
+        Self {
+            opening,
+            end,
+            committed,
+            trim,
+            secured,
+            backed_up,
+            is_established: true,
+            has_watermarks: false,
+        }
+    }
+
+    /// Each value that its watermarks can have had for `secured`, in one order of events or another.
+    pub fn each_secured(&self) -> impl Iterator<Item = Secured> + Clone + use<> {
+        let [first, last] = self.secured;
+        iproduct!(first.end.0..=last.end.0, first.firm_end.0..=last.firm_end.0)
+            .filter(|(end, firm_end)| firm_end <= end)
+            .map(|(end, firm_end)| Secured { end: Slot(end), firm_end: Slot(firm_end) })
     }
 
     pub fn membership(&self) -> &Membership {

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use itertools::{Itertools, iproduct};
 use paxos::messages::Fetched;
 use paxos::{AcceptorId, Ballot, Opening, ShardId, Share, Signed, Signer, Slot, Tag, TestKey};
-use paxos::{Leader, Watermarks};
+use paxos::{Leader, Secured, Watermarks};
 
 use crate::earlier_life::Relic;
 use crate::history::History;
@@ -62,7 +62,7 @@ pub enum Rumour {
         term: usize,
         committed: Slot,
         trim: Slot,
-        secured: Slot,
+        secured: Secured,
         with_opening: bool,
     },
     Relic(Relic),
@@ -127,11 +127,12 @@ impl Rumour {
         let mut all = vec![Self::ForgedOpening, Self::ForgedWatermarks, Self::ForgedBallot];
         for (term, record) in history.0.iter().enumerate() {
             all.push(Self::Opening { term });
-            let secured = (record.secured.start.0..record.secured.end.0).map(Slot);
+            let secured = record.each_secured().filter(|_| record.has_watermarks);
             let [committed, trim] = [record.committed, record.trim].map(|it| (0..=it.0).map(Slot));
             for (secured, committed, trim) in iproduct!(secured, committed, trim) {
                 let is_news = committed > Slot(0) || is_recovering;
-                if is_news && committed <= secured && (trim < committed || trim == Slot(0)) {
+                if is_news && committed <= secured.firm_end && (trim < committed || trim == Slot(0))
+                {
                     all.push(Self::Watermarks {
                         term,
                         committed,
@@ -149,10 +150,11 @@ impl Rumour {
     pub fn last(history: &History) -> impl Iterator<Item = Self> {
         let replays = history.0.iter().enumerate().flat_map(|(term, record)| {
             let (committed, trim) = (record.committed, record.trim);
-            let secured = Slot(record.secured.end - Slot(1));
+            let secured = record.secured[1];
             let with =
                 |with_opening| Self::Watermarks { term, committed, trim, secured, with_opening };
-            let watermarks = [false, true].map(with).into_iter().filter(move |_| secured > Slot(0));
+            let watermarks =
+                [false, true].map(with).into_iter().filter(move |_| secured.end > Slot(0));
             [Self::Opening { term }].into_iter().chain(watermarks)
         });
         replays.chain([Self::ForgedOpening, Self::ForgedBallot])

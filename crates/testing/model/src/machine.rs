@@ -10,7 +10,7 @@ use bytes::Bytes;
 use paxos::acceptor::{DiskHealth, Effect, Read, Seat, Write};
 use paxos::messages::{Fetched, Fragments};
 use paxos::{Acceptor, AcceptorId, ClusterId, DealingId, HardState, Incarnation, Reply, Request};
-use paxos::{Address, Addresses, Fragment, ShardId, Share, Signed, Slot, Tag, Watermarks};
+use paxos::{Address, Addresses, Fragment, Secured, ShardId, Share, Signed, Slot, Tag, Watermarks};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Machine {
@@ -181,11 +181,19 @@ impl Disk {
 
     /// The same, if a promise made after a restart would also show that the slot is secured.
     pub fn secured_dealing(&self, slot: Slot) -> Option<DealingId> {
+        let is_vote = self.hard_state.displaced.is_none() || slot < self.hard_state.end;
+        self.dealing(slot).filter(|_| slot < self.secured().end && is_vote)
+    }
+
+    /// The same, if it would show that the slot is firmly so.
+    pub fn firm_dealing(&self, slot: Slot) -> Option<DealingId> {
+        self.secured_dealing(slot).filter(|_| slot < self.secured().firm_end)
+    }
+
+    fn secured(&self) -> Secured {
         let (opening, watermarks) = (self.hard_state.opening.unverified(), self.watermarks());
         let Watermarks { ballot, secured, .. } = *watermarks.unverified();
-        let end = if ballot == opening.ballot { secured } else { opening.recovered.end() };
-        let is_vote = self.hard_state.displaced.is_none() || slot < self.hard_state.end;
-        self.dealing(slot).filter(|_| slot < end && is_vote)
+        if ballot == opening.ballot { secured } else { Secured::firmly(opening.recovered.end()) }
     }
 
     pub fn committed(&self) -> Slot {

@@ -11,7 +11,7 @@ use itertools::{Itertools, iproduct};
 use parking_lot::RwLock;
 use paxos::{AcceptorId, AcceptorSet, Chain, Membership, Opening, Signed, Slot};
 
-use crate::history::{Copies, History};
+use crate::history::{Copies, History, Standbys};
 use crate::lies::{Lie, Lies, Rumour};
 use crate::machine::Machine;
 use crate::members::holders;
@@ -36,6 +36,8 @@ pub enum Event {
     WaitedWithCopies,
     /// It waited, with no more faults than the budget, though it had all that standbys were known to.
     WaitedWithBackups,
+    /// It waited with one acceptor out of reach and none lying, for a copy in a leader's zone.
+    WaitedForAZone,
     /// It opened its term, and an honest quorum did not commit for it.
     CouldNotCommit,
     /// It waited until the operator helped.
@@ -144,16 +146,23 @@ impl Trial<'_> {
         self.outlook.note(Event::WaitedWithCopies, !has_opened && self.has_honest_quorum());
 
         let with_backups = self.setup.may_be_alone(1).then(|| term.clone());
+        let is_one_zone_lost = self.out_of_reach_or_lying() <= 1 && self.setup.size.liars == 0;
+        let without_the_zone =
+            (is_one_zone_lost && self.setup.has_neighbour(1)).then(|| term.clone());
         term.recover(Copies::None);
         if self.inspect(&term, &machines) {
             return;
         }
-        if let Some(mut term) = with_backups {
+        for (term, by, event) in [
+            (with_backups, Standbys::Any, Event::WaitedWithBackups),
+            (without_the_zone, Standbys::Remote, Event::WaitedForAZone),
+        ] {
+            let Some(mut term) = term else { continue };
             let copies =
                 if self.setup.size.patient { Copies::BackedUp } else { Copies::BackedUpOrDisputed };
-            term.recover(copies(self.history));
+            term.recover(copies(self.history, by));
             let has_opened = self.inspect(&term, &machines);
-            self.outlook.note(Event::WaitedWithBackups, !has_opened && self.is_within_budget());
+            self.outlook.note(event, !has_opened && self.is_within_budget());
         }
         let is_all_answered = self.reach == Set::of(self.setup.honest())
             && election.latecomer.is_none()

@@ -55,6 +55,10 @@ pub enum Rule {
     StoredWatermarks,
     /// Without it, a leader calls every slot secured, though no standby has it.
     Securing,
+    /// Without it, a copy in the leader's own zone secures a slot firmly.
+    Zones,
+    /// Without it, a slot that is only locally secured commits on the usual number of votes.
+    ExtraVote,
     /// Without it, a wiped disk looks merely old once it has been given a share.
     RememberedRefills,
     /// Without it, an acceptor votes before the others have stored that it holds anything.

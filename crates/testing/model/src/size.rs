@@ -29,6 +29,10 @@ pub struct Size {
     /// walk, all. In the others a standby has each slot before its shares leave.
     #[arg(long, default_value_t = 0)]
     pub lone_terms: u64,
+    /// How many terms, from the first, have a standby in the leader's own zone. On a walk, all do.
+    /// That is the one which has each slot first, and one in another zone has it later or never.
+    #[arg(long, default_value_t = 0)]
+    pub local_terms: u64,
     /// New slots that each term proposes.
     #[arg(long, default_value_t = 1, value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
     pub writes: usize,
@@ -102,6 +106,10 @@ impl Setup {
     /// Whether the term with this ballot number may send shares that no standby has.
     pub fn may_be_alone(&self, term: u64) -> bool {
         self.is_walk || term <= self.size.lone_terms || term > self.size.terms
+    }
+
+    pub fn has_neighbour(&self, term: u64) -> bool {
+        self.is_walk || term <= self.size.local_terms
     }
 
     pub fn has_moves(&self) -> bool {

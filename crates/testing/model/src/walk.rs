@@ -72,7 +72,7 @@ fn weight(step: &Step) -> usize {
         Step::Write(_) | Step::Learn(..) | Step::Retire(..) => 3,
         Step::Prepare(..) | Step::Recover(..) | Step::Round(_) | Step::Reconfigure(..) => 8,
         Step::Tear(..) | Step::Repair(..) => 1,
-        Step::BackUp(_) => 5,
+        Step::BackUp(..) => 5,
         Step::Confirm(..) | Step::Accept(..) | Step::Announce(..) | Step::Backfill(..) => 16,
         Step::Replicate(..) | Step::Elect(..) => unreachable!("no walk is coarse"),
     }

@@ -10,7 +10,7 @@ use membership::Health;
 use paxos::{AcceptorId, Chain, DealingId, Opening, Request, Slot};
 
 use crate::earlier_life::Relic;
-use crate::history::{Copies, History};
+use crate::history::{Copies, History, Standbys};
 use crate::lies::{Lie, Lies, Rumour};
 use crate::machine::{Disk, Machine};
 use crate::members::{founders, listed, share_number};
@@ -66,7 +66,7 @@ pub enum Step {
     /// The second round of a slot that no standby had when its share left.
     Announce(usize, AcceptorId),
     /// A standby has one more slot. That may come before its shares leave, or later, or never.
-    BackUp(usize),
+    BackUp(usize, Standbys),
     /// The acceptor restarts between two of the writes that the term's opening causes.
     Tear(usize, AcceptorId),
     /// Its last share rots, and is repaired.
@@ -168,7 +168,9 @@ impl World {
         let history = self.history();
         for (keeper, term) in self.terms.iter().enumerate().take(setup.size.terms as usize) {
             self.offer_exchanges(keeper, setup, steps);
-            steps.extend(term.may_back_up().then_some(Step::BackUp(keeper)));
+            for by in [Standbys::Any, Standbys::Remote] {
+                steps.extend(term.may_back_up(by).then_some(Step::BackUp(keeper, by)));
+            }
             if setup.has_moves() {
                 self.offer_changes(keeper, setup, &history, steps);
             } else {
@@ -246,7 +248,7 @@ impl World {
             }
             Step::Accept(keeper, id) => self.exchange(keeper, id, Term::accept)?,
             Step::Announce(keeper, id) => self.exchange(keeper, id, Term::announce)?,
-            Step::BackUp(keeper) => self.term(keeper).back_up(),
+            Step::BackUp(keeper, by) => self.term(keeper).back_up(by),
             Step::Tear(keeper, id) => {
                 self.restarts_left -= 1;
                 self.exchange(keeper, id, |term, id, machine| term.tear(id, machine))?;
@@ -602,7 +604,7 @@ impl Step {
             | Self::Elect(keeper, ..)
             | Self::Accept(keeper, _)
             | Self::Announce(keeper, _)
-            | Self::BackUp(keeper)
+            | Self::BackUp(keeper, _)
             | Self::Tear(keeper, _)
             | Self::Repair(keeper, _)
             | Self::Backfill(keeper, _)

@@ -13,6 +13,7 @@ const FOUR: Size = Size {
     liars: 0,
     terms: 2,
     lone_terms: 0,
+    local_terms: 0,
     writes: 1,
     restores: 0,
     wipes: 0,
@@ -101,6 +102,23 @@ fn if_a_share_alone_is_a_vote_recovery_misses_a_slot() {
 #[test]
 fn if_every_slot_passes_for_secured_a_leader_and_one_acceptor_stop_the_log() {
     assert_broken(Size { lone_terms: 1, ..FOUR }, Rule::Securing, properties::BACKUPS);
+}
+
+#[test]
+fn slots_that_only_a_standby_in_the_leaders_zone_has() {
+    assert_holds(Size { local_terms: 2, aided: true, ..FOUR });
+    assert_holds(Size { local_terms: 2, ..ONE_LIAR });
+    assert_holds(Size { terms: 1, local_terms: 1, ..TWO_LIARS });
+}
+
+#[test]
+fn if_such_a_slot_needs_no_extra_vote_recovery_misses_it() {
+    assert_broken(Size { local_terms: 1, ..ONE_LIAR }, Rule::ExtraVote, properties::RECOVERY);
+}
+
+#[test]
+fn if_such_a_slot_passes_for_firmly_secured_the_loss_of_that_zone_stops_the_log() {
+    assert_broken(Size { local_terms: 1, ..FOUR }, Rule::Zones, properties::ZONES);
 }
 
 #[test]

@@ -50,8 +50,8 @@ pub struct Scenario {
     pub shard: ShardId,
     /// What the keepers are told. If it is false, the others need not be simulated.
     pub is_only_shard: bool,
-    /// The founding keepers that are in one zone.
-    pub site: Vec<KeeperId>,
+    /// The machines that are in one zone. Each other is alone in its own.
+    pub site: Vec<Node>,
     pub seating: Seating,
     pub second_life: bool,
     pub ids: bool,
@@ -114,7 +114,7 @@ impl Scenario {
         Self {
             shard: SHARD,
             is_only_shard,
-            site: Vec::new(),
+            site: site(dice),
             seating,
             second_life: mode.second_life,
             ids: mode.ids,
@@ -174,12 +174,14 @@ impl Scenario {
         (0..self.machines().1).map(AcceptorId::from_index)
     }
 
+    pub fn member(&self, node: Node) -> paxos::Member {
+        let zone = if self.site.contains(&node) { "site" } else { "" };
+        paxos::Member { zone: zone.into(), ..node.member() }
+    }
+
     pub fn founders(&self) -> Membership {
-        let keepers = (0..self.keepers as u8).map(KeeperId).map(|id| {
-            let zone = if self.site.contains(&id) { "site" } else { "" };
-            paxos::Member { zone: zone.into(), ..Node::Keeper(id).member() }
-        });
-        let acceptors = self.quorums.acceptor_ids().map(|id| Node::Acceptor(id).member());
+        let keepers = (0..self.keepers as u8).map(|id| self.member(Node::Keeper(KeeperId(id))));
+        let acceptors = self.quorums.acceptor_ids().map(|id| self.member(Node::Acceptor(id)));
         Membership::founders(acceptors.collect(), keepers.collect())
     }
 
@@ -198,6 +200,13 @@ impl Scenario {
     pub fn timeout(&self) -> Duration {
         self.tuning.election_timeout
     }
+}
+
+/// Mostly two founding keepers, a spare and one acceptor. Sometimes a second acceptor, or nobody.
+fn site(dice: &mut Dice) -> Vec<Node> {
+    let keepers = [0, 1, 4].map(|id| Node::Keeper(KeeperId(id)));
+    let acceptors = [1, 2].map(|id| Node::Acceptor(AcceptorId(id)));
+    keepers.into_iter().chain(acceptors).take(dice.pick(&[0, 0, 4, 4, 4, 4, 4, 5])).collect()
 }
 
 fn quorums(Mode { liars, .. }: Mode, dice: &mut Dice) -> Quorums {

@@ -10,16 +10,18 @@
 //! reference, so the leader still sends each entry once. See [`crate::copies`] for its side.
 //!
 //! A copy in memory is lost by a restart, and one in the leader's own zone with that zone. So a slot
-//! is [secured](paxos::Watermarks::secured) here only once it is on the leader's disk and on one in
-//! another zone. Any other slot commits a round trip later. That is all that rests on which standby
-//! is chosen, and on how long it is waited for.
+//! is [`Secured`] here only once it is on the leader's disk and a standby's, and firmly so only if that
+//! is in another zone. Otherwise it needs one vote more, or a second round trip. That is all that rests
+//! on which standby is chosen, on the [`Hedge`], and on how long either is waited for.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use paxos::{Ballot, Chain, Inflights, KeeperId, Leader, Membership, Slot};
+use paxos::{Ballot, Chain, Inflights, KeeperId, Leader, Membership, Secured, Slot};
 
 use super::context::Context;
+use super::hedge::Hedge;
 use crate::flow::WINDOW_BYTES_MIN;
 use crate::log::weight;
 use crate::messages::{Append, Appended, Message, Position};
@@ -29,11 +31,14 @@ pub(super) struct Backups {
     standbys: Vec<Standby>,
     chosen: Option<KeeperId>,
     chosen_at: Duration,
+    hedge: Hedge,
+    /// When our own disk had the uncommitted slots below each end. Standbys lag from then on.
+    own_syncs: VecDeque<(Slot, Duration)>,
     /// Someone waits for the standbys to hear that the slots below this have committed.
     awaited: Slot,
     held: Slot,
     released: Slot,
-    secured: Slot,
+    secured: Secured,
     /// Since when the shares of the next slot have waited only for it to be secured.
     unsecured_since: Option<Duration>,
     /// When shares last left, or waited for no disk.
@@ -98,10 +103,12 @@ impl Backups {
             standbys: others.map(standby).collect(),
             chosen: None,
             chosen_at: cx.now,
+            hedge: Hedge::default(),
+            own_syncs: VecDeque::new(),
             awaited: Slot::default(),
             held: Slot::default(),
             released: Slot::default(),
-            secured: Slot::default(),
+            secured: Secured::default(),
             unsecured_since: None,
             unblocked_at: cx.now,
             own_link: OwnLink::default(),
@@ -110,6 +117,11 @@ impl Backups {
 
     pub fn chosen(&self) -> Option<KeeperId> {
         self.chosen
+    }
+
+    /// See [`Hedge`].
+    pub fn second(&self) -> Option<KeeperId> {
+        self.hedge.standby()
     }
 
     /// A standby has the slots below this, or none is present.
@@ -122,8 +134,8 @@ impl Backups {
         self.released
     }
 
-    /// The slots below this are on our disk and a standby's: in another zone, if there is one.
-    pub fn secured(&self) -> Slot {
+    /// As far as keepers' copies go.
+    pub fn secured(&self) -> Secured {
         self.secured
     }
 
@@ -177,7 +189,10 @@ impl Backups {
         }
         let (end, now) = (leader.chain().end(), cx.now);
 
+        self.note_own_sync(leader.committed(), cx);
         self.choose(cx);
+        self.hedge(cx);
+        let backups = [self.chosen, self.second()];
         // If even the best is late, whichever answers first will do. But while its answers keep
         // coming, the queue is on our own link, and a second copy would only lengthen it.
         let is_hedging = self.standbys.iter().all(|standby| standby.is_late(cx))
@@ -187,7 +202,7 @@ impl Backups {
         for standby in &mut self.standbys {
             if !standby.is_present(cx) {
                 standby.matched = Slot::default();
-            } else if is_hedging || are_disks_slow || self.chosen == Some(standby.id) {
+            } else if is_hedging || are_disks_slow || backups.contains(&Some(standby.id)) {
                 standby.send_entries(leader.ballot(), end, cx);
             }
             standby.send_commit(leader.ballot(), self.awaited, cx);
@@ -205,31 +220,70 @@ impl Backups {
             self.unblocked_at = now;
         }
         self.held = held.max(leader.committed());
-        self.secured = self.synced_elsewhere(leader.membership()).min(cx.log.synced());
+        self.secured = self.secured_by_copies(leader.membership(), cx);
         let first = self.released;
         self.release(held.min(synced).min(end), cx);
         self.own_link.time(first..self.released, cx);
         self.released = self.released.max(leader.committed());
     }
 
-    fn synced_elsewhere(&self, membership: &Membership) -> Slot {
+    fn note_own_sync(&mut self, committed: Slot, cx: &Context) {
+        while self.own_syncs.pop_front_if(|(end, _)| *end <= committed).is_some() {}
+        if cx.log.synced() > self.own_syncs.back().map_or(committed, |it| it.0) {
+            self.own_syncs.push_back((cx.log.synced(), cx.now));
+        }
+    }
+
+    /// Whether the first uncommitted slot from `first` on has been on our own disk for so long.
+    fn has_waited(&self, first: Slot, patience: Duration, cx: &mut Context) -> bool {
+        let sync = self.own_syncs.get(self.own_syncs.partition_point(|it| it.0 <= first));
+        sync.is_some_and(|&(_, at)| cx.out.is_due(at + patience, cx.now))
+    }
+
+    fn hedge(&mut self, cx: &mut Context) {
+        let (timing, now) = (cx.settings.timing(), cx.now);
+        let backup = self.standbys.iter().find(|it| Some(it.id) == self.chosen);
+        let others = self.standbys.iter().filter(|it| Some(it.id) != self.chosen);
+        let rival = others
+            .filter(|it| !it.is_late(cx) && cx.peers.can_relay(it.id, now))
+            .min_by_key(|it| it.is_neighbour);
+        // 10 ms by default: several times what a batch takes to reach a disk in a nearby zone.
+        let mut lags =
+            |it: &Standby| self.has_waited(it.synced, timing.heartbeat / 5 + it.excused, cx);
+        let backup_lags = backup.is_some_and(&mut lags);
+        let rival = rival.map(|it| (it.id, self.second().is_some() && lags(it)));
+        self.hedge.observe(backup_lags, rival, timing, now);
+    }
+
+    /// A neighbour's copy is firm if no standby is elsewhere. Otherwise it may be lost with ours, and
+    /// one vote more makes up for only one acceptor that is lost with them.
+    fn secured_by_copies(&self, membership: &Membership, cx: &Context) -> Secured {
         let is_member = |it: &&Standby| membership.places().any(|(id, _)| id == it.id);
         let members = || self.standbys.iter().filter(is_member);
         let has_remote = members().any(|it| !it.is_neighbour);
         let outliving = members().filter(|it| !(it.is_neighbour && has_remote));
-        outliving.map(|it| it.synced).max().unwrap_or_default()
+        let firm_end = outliving.map(|it| it.synced).max();
+        let is_one_vote_enough = membership.numbers_beside(cx.settings.id) <= 1;
+        let end = members().map(|it| it.synced).max().filter(|_| is_one_vote_enough).max(firm_end);
+        let [end, firm_end] = [end, firm_end].map(|it| it.unwrap_or_default().min(cx.log.synced()));
+        Secured { end, firm_end }
     }
 
     /// Shares that can bring the word that their slot is secured spare each acceptor a write. So
     /// those below `ready` wait for the second disk: 10 ms by default, and only while it keeps up.
+    /// A slot that is locally secured waits half as long to be firmly so, which spares it a vote.
     fn release(&mut self, ready: Slot, cx: &mut Context) {
-        if self.released < self.secured.min(ready) {
-            (self.released, self.unsecured_since) = (self.secured.min(ready), None);
+        let (Secured { end, firm_end }, heartbeat) = (self.secured, cx.settings.timing().heartbeat);
+        let is_firm_coming = (self.released..end).contains(&firm_end)
+            && self.standbys.iter().any(|it| !it.is_neighbour && it.next > firm_end)
+            && !self.has_waited(firm_end, heartbeat / 10, cx);
+        let secured = ready.min(if is_firm_coming { firm_end } else { end });
+        if self.released < secured {
+            (self.released, self.unsecured_since) = (secured, None);
         }
         if self.released < ready {
             let since = *self.unsecured_since.get_or_insert(cx.now);
-            let due_at = since + cx.settings.timing().heartbeat / 5;
-            if self.secured < self.released || cx.out.is_due(due_at, cx.now) {
+            if end < self.released || cx.out.is_due(since + heartbeat / 5, cx.now) {
                 (self.released, self.unsecured_since) = (ready, None);
             }
         }
@@ -281,7 +335,7 @@ impl Backups {
 
 /// For how long to pass over a backup that has turned slow after serving for `served`. Each try of
 /// another costs a window of entries. But while the only standby in another zone is passed over,
-/// every write takes two rounds.
+/// every write needs one vote more.
 fn avoidance(served: Duration, is_only_remote: bool, cx: &Context) -> Duration {
     let stall = cx.settings.timing().stall;
     match (is_only_remote, served > stall) {

@@ -9,6 +9,7 @@ mod copy_fetcher;
 mod delivery;
 mod fair_queue;
 mod gathering;
+mod hedge;
 mod leader_transfer;
 mod parked_writes;
 mod pass_limit;
@@ -272,6 +273,10 @@ impl Term {
 
     pub fn backup(&self) -> Option<KeeperId> {
         self.backups.as_ref()?.chosen()
+    }
+
+    pub fn second_backup(&self) -> Option<KeeperId> {
+        self.backups.as_ref()?.second()
     }
 
     /// See [`Backups::matched`].

@@ -8,7 +8,7 @@ use super::patience::Wait;
 use crate::hard_state::Displaced;
 use crate::messages::Promise;
 use crate::{AcceptorId, AcceptorSet, Chain, Inflights, Life, Opening, Round, Session};
-use crate::{Slot, Watermarks};
+use crate::{Secured, Slot, Watermarks};
 
 /// Twice what an honest acceptor reports at a time.
 const DAMAGED_RANGES_MAX: usize = 128;
@@ -42,8 +42,8 @@ pub(super) struct Link {
     /// It has the slots below this, and their live values.
     pub matched: Slot,
     /// See [`Watermarks::secured`]: the last that it was sent in an Accept, and that it has stored.
-    pub told_secured: Slot,
-    pub secured: Slot,
+    pub told_secured: Secured,
+    pub secured: Secured,
     /// The same for [`Watermarks::veterans`].
     pub told_veterans: AcceptorSet,
     pub veterans: AcceptorSet,
@@ -98,8 +98,8 @@ impl Link {
             inflights: None,
             has_opening: false,
             matched: Slot::default(),
-            told_secured: Slot::default(),
-            secured: Slot::default(),
+            told_secured: Secured::default(),
+            secured: Secured::default(),
             told_veterans: AcceptorSet::default(),
             veterans: AcceptorSet::default(),
             gap: Range::default(),

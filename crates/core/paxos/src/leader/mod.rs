@@ -30,7 +30,7 @@ use crate::messages::{Confirm, Prepare, Promise};
 use crate::{
     AcceptorId, AcceptorSet, Ballot, Chain, Life, Opening, Quorums, Reply, Request, Round,
 };
-use crate::{Membership, Session, Signed, Signer, Slot, Tag, Unverified, Watermarks};
+use crate::{Membership, Secured, Session, Signed, Signer, Slot, Tag, Unverified, Watermarks};
 
 /// How many sessions an acceptor may end in a row before its Prepares are spaced out. Each costs
 /// two signatures to check, so a liar could otherwise keep the keeper's thread busy.
@@ -63,8 +63,8 @@ pub struct Leader {
     /// Where the chain ended when recovery did.
     recovered_end: Slot,
     committed: Slot,
-    /// A standby has the slots below this. See [`Leader::back_up`].
-    backed_up: Slot,
+    /// By standbys, or by earlier terms. See [`Leader::back_up`].
+    backed_up: Secured,
     /// A quorum has had the shares of the slots below this.
     dispersed: Slot,
     /// By position.
@@ -162,7 +162,7 @@ impl Leader {
             membership: known.membership.clone(),
             recovered_end: Slot::default(),
             committed: committed.end(),
-            backed_up: Slot::default(),
+            backed_up: Secured::default(),
             dispersed: Slot::default(),
             chain: committed,
             peers: vec![Peer::default(); quorums.positions().count()],

@@ -12,6 +12,7 @@
 //!
 //! So a slot with one or two shares could be neither rebuilt nor ruled out. That is why a vote also
 //! needs the word that the slot is [secured](Watermarks::secured), and a slot without it is free.
+//! One that is not firmly [`Secured`] needed a vote more, and so is sooner ruled out.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -21,7 +22,7 @@ use super::link::Link;
 use super::{Leader, Phase};
 use crate::messages::Fetched;
 use crate::{AcceptorId, AcceptorSet, Ballot, DealingId, Opening, Quorums, Request, Round};
-use crate::{Membership, Session, Share, Slot, Watermarks};
+use crate::{Membership, Secured, Session, Share, Slot, Watermarks};
 
 /// What the keeper should do next. Whatever it is, a keeper's own copy of the next slot will do
 /// instead, if it has the dealing that [`Leader::candidate`] names and continues the chain.
@@ -59,7 +60,7 @@ pub(super) struct Notes {
     /// How far other keepers know it to be.
     committed_elsewhere: Slot,
     /// The highest [`Watermarks::secured`] of that opening's term. Another term's is about other slots.
-    secured: Option<Slot>,
+    secured: Option<Secured>,
     declared_lost: AcceptorSet,
     /// See [`Leader::fetch_values_later`].
     fetches_values_later: bool,
@@ -122,7 +123,7 @@ impl Leader {
                     return Recovery::Wait(Shortfall::Shares(slot));
                 }
                 Verdict::Free | Verdict::Short { .. } => {
-                    self.finish_recovery(notes.trim, now);
+                    self.finish_recovery(notes.trim, self.most_secured(notes).firm_end, now);
                     return Recovery::Done;
                 }
             }
@@ -142,9 +143,17 @@ impl Leader {
     /// Whether `slot` cannot have committed, for lack of a statement that it was secured. A quorum
     /// would have stored one, and so an honest witness would have shown it.
     fn is_unsecured(&self, slot: Slot, notes: &Notes) -> bool {
-        let end = notes.secured.unwrap_or(notes.opening.recovered.end());
-        slot >= end.max(self.known_committed())
-            && self.wiped(self.links()) <= self.quorums.losses_tolerated()
+        slot >= self.most_secured(notes).end
+    }
+
+    /// The most that a quorum can have stored. Beyond the budget, its only witnesses may be wiped.
+    fn most_secured(&self, notes: &Notes) -> Secured {
+        if self.wiped(self.links()) > self.quorums.losses_tolerated() {
+            return Secured::firmly(Slot::LIMIT);
+        }
+        let shown = notes.secured.unwrap_or(Secured::firmly(notes.opening.recovered.end()));
+        let [end, firm_end] = [shown.end, shown.firm_end].map(|it| it.max(self.known_committed()));
+        Secured { end, firm_end }
     }
 
     /// No threshold of these `shares`, offered for the next slot, passed the seal.
@@ -277,8 +286,11 @@ impl Leader {
         let fits = |lost: &AcceptorSet| lost.len() <= self.quorums.losses_tolerated();
         let lost = [both, notes.forgers].into_iter().find(fits).unwrap_or_default();
         let mut counts = self.witnesses().map(|witnesses| self.votes(notes, &witnesses));
+        let is_firm = self.chain.end() < self.most_secured(notes).firm_end;
+        let needed =
+            if is_firm { self.quorums.accept() } else { self.quorums.accept_locally_secured() };
         self.chain.end() < self.known_committed()
-            || counts.all(|votes| votes.most(self.quorums, lost) >= self.quorums.accept())
+            || counts.all(|votes| votes.most(self.quorums, lost) >= needed)
     }
 
     /// What `witnesses` say of the next slot. An incoming acceptor is left out: every quorum, under
@@ -338,12 +350,18 @@ impl Leader {
         });
     }
 
-    fn finish_recovery(&mut self, trim: Slot, now: Duration) {
+    fn finish_recovery(&mut self, trim: Slot, firm_end: Slot, now: Duration) {
         self.life = self.lives.carried_on(&self.chain).unwrap_or(self.ballot().life());
         // Trimmed slots are never dealt again, even if our old disk still has them: a provider
         // may since have been given another share number.
         self.chain.trim(trim);
         self.recovered_end = self.chain.end();
+        // A slot that may have committed as firm must stay so. Any other must not become so yet: its
+        // copies may all be in this leader's zone too.
+        self.back_up(Secured {
+            end: self.recovered_end,
+            firm_end: firm_end.min(self.recovered_end),
+        });
         self.open();
         for id in self.quorums.positions() {
             if let Some(link) = &mut self.peers[id.index()].link {
@@ -378,7 +396,7 @@ impl Notes {
 
     /// An honest witness of a committed slot would put this past it.
     pub fn end_told(&self) -> Slot {
-        self.opening.recovered.end().max(self.committed).max(self.secured.unwrap_or_default())
+        self.opening.recovered.end().max(self.committed).max(self.secured.unwrap_or_default().end)
     }
 
     /// Whether the latest opening, if there is one, has this membership.
@@ -419,9 +437,9 @@ impl Notes {
             secured,
             fetches_values_later: _,
         } = self;
-        // Under the founders, no watermarks say less than their opening.
+        // No watermarks say less than this, and an opening alone says the same.
         let secured =
-            secured.filter(|&it| opening.membership.version > 0 || it > opening.recovered.end());
+            secured.filter(|&it| it != Secured::default() || opening.recovered.end() > Slot(0));
         let failed: Vec<usize> = failed.iter().map(AcceptorSet::len).collect();
         (opening, trim, committed, committed_elsewhere, declared_lost, forgers, failed, secured)
     }

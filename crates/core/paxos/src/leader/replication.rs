@@ -9,7 +9,7 @@ use super::link::Link;
 use super::{Leader, Phase};
 use crate::messages::Accept;
 use crate::{AcceptorId, Inflights, PageSize, Request, Room, Session, Share};
-use crate::{Signed, Slot, Watermarks};
+use crate::{Secured, Signed, Slot, Watermarks};
 
 impl Leader {
     /// The next slot that `id` needs, if there is one and it has room for it.
@@ -29,25 +29,33 @@ impl Leader {
         }
     }
 
-    /// A standby in another zone has stored the slots below `end`, so they commit in one round trip.
-    /// Any others take two: one for their shares, and one for the word that a quorum has those.
-    pub fn back_up(&mut self, end: Slot) {
-        self.backed_up = self.backed_up.max(end);
+    /// Keepers' copies secure these slots, so they can commit in one round trip. Any others take
+    /// two: one for their shares, and one for the word that a quorum has those.
+    pub fn back_up(&mut self, Secured { end, firm_end }: Secured) {
+        self.backed_up.end = self.backed_up.end.max(end);
+        self.backed_up.firm_end = self.backed_up.firm_end.max(firm_end);
     }
 
     /// See [`Watermarks::secured`].
-    pub fn secured(&self) -> Slot {
-        self.backed_up.max(self.dispersed).max(self.recovered_end).min(self.chain.end())
+    pub fn secured(&self) -> Secured {
+        let firm_end = self.backed_up.firm_end.max(self.dispersed).max(self.committed);
+        let [end, firm_end] =
+            [self.backed_up.end.max(firm_end), firm_end].map(|it| it.min(self.chain.end()));
+        Secured { end, firm_end }
     }
 
-    /// Whether `id` was sent a slot's share before that was secured, and is now to be told. Only one
-    /// such message is on its way at a time. It is also owed if the slot may wait for a new veteran's vote.
+    /// Whether `id` was sent a slot's share before that was secured, or firmly so, and is now to be told.
+    /// Only one message of each kind is on its way at a time. One is also owed if the slot may wait
+    /// for a new veteran's vote.
     pub fn owes_secured_to(&self, id: AcceptorId) -> bool {
         self.peers[id.index()].link.as_ref().is_some_and(|link| {
             let sent = link.inflights.as_ref().map_or(Slot(0), Inflights::next);
             let has_names =
                 link.told_veterans.includes(self.veterans) || link.veterans.includes(self.veterans);
-            link.told_secured < self.secured().min(sent) && link.secured >= link.told_secured
+            let (now, told, stored) = (self.secured(), link.told_secured, link.secured);
+            told.end < now.end.min(sent) && stored.end >= told.end
+                || told.firm_end.max(self.committed) < now.firm_end.min(sent)
+                    && stored.firm_end >= told.firm_end
                 || link.has_opening && self.committed < sent && !has_names
         })
     }
@@ -182,14 +190,17 @@ impl Leader {
         self.watermarks
     }
 
-    /// A vote is a share, and stored watermarks which say that its slot is secured.
+    /// A vote is a share, and stored watermarks which say that its slot is secured. If they do not
+    /// say that it is firmly so, it takes one vote more.
     pub(super) fn count_votes(&mut self) {
         let vote = |link: &Link| link.has_opening.then(|| link.vote(self.committed));
         let dispersed = self.reached_by(self.quorums.accept(), vote);
         self.dispersed = self.dispersed.max(dispersed.unwrap_or_default());
-        let vote = |link: &Link| Some(vote(link)?.min(link.secured));
+        let vote = |link: &Link| Some(vote(link)?.min(link.secured.end));
         let vote = |link: &Link| Some(vote(link)?.min(self.vote_limit(link)));
-        let voted = self.reached_by(self.quorums.accept(), vote);
+        let firm_vote = |link: &Link| Some(vote(link)?.min(link.secured.firm_end));
+        let voted = self.reached_by(self.quorums.accept(), firm_vote);
+        let voted = voted.max(self.reached_by(self.quorums.accept_locally_secured(), vote));
         let Phase::Replicating { opening, is_established } = &mut self.phase else { return };
         *is_established |= voted >= Some(opening.unverified().recovered.end());
         self.committed = self.committed.max(voted.unwrap_or_default());

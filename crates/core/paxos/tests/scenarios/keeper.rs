@@ -9,7 +9,7 @@ use itertools::Itertools;
 use membership::{Health, Observed, Step};
 use paxos::leader::{Recovery, Shortfall, Standing, Timing};
 use paxos::{AcceptorId, Ballot, Chain, Leader, Quorums, Reply, Request, Round, Share, Slot, Tag};
-use paxos::{Address, Opening};
+use paxos::{Address, Opening, Secured};
 
 use crate::liars::FORGED;
 use crate::notation::{self, Ids};
@@ -25,6 +25,8 @@ pub struct Keeper {
     pub copies: Vec<Tag>,
     /// Otherwise a standby has each slot before its shares leave.
     pub is_alone: bool,
+    /// Otherwise that standby is in another zone.
+    pub has_only_neighbour: bool,
     quorums: Quorums,
     values: Values,
     /// The opening that it began from.
@@ -67,6 +69,7 @@ impl Keeper {
             diary: Vec::new(),
             copies: Vec::new(),
             is_alone: false,
+            has_only_neighbour: false,
             quorums,
             values,
             known,
@@ -186,7 +189,9 @@ impl Keeper {
             self.leader.extend(&Tag { dealing, ..self.tag(self.leader.chain().end()) });
         }
         if !self.is_alone {
-            self.leader.back_up(self.leader.chain().end());
+            let end = self.leader.chain().end();
+            let firm_end = if self.has_only_neighbour { Slot(0) } else { end };
+            self.leader.back_up(Secured { end, firm_end });
         }
     }
 

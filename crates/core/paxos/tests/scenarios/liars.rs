@@ -173,7 +173,7 @@ fn yes(request: &Request, machine: &Machine) -> Option<Reply> {
                 version,
                 matched,
                 gap: Default::default(),
-                secured: Slot::LIMIT,
+                secured: paxos::Secured::firmly(Slot::LIMIT),
                 veterans: paxos::AcceptorSet::ALL,
             })
         }

@@ -86,6 +86,8 @@ enum Command {
     },
     /// From now on no standby answers, so each slot takes two rounds.
     Alone,
+    /// From now on only a standby in the leader's zone answers, so slots are locally secured.
+    Neighbour,
     /// Each restarts between two of the writes that its next Accept causes.
     Tear(Ids),
     /// Proposes a slot that deletes the value of this one.
@@ -182,6 +184,7 @@ impl Stage {
                 keeper.write(slots.unwrap_or(1), megabytes << 20)
             }
             Command::Alone => keeper.is_alone = true,
+            Command::Neighbour => keeper.has_only_neighbour = true,
             Command::Tear(ids) => keeper.tear(ids, acceptors),
             Command::Lose(ids) => keeper.lose(ids),
             Command::Overtake(ids) => keeper.overtake(ids),

@@ -68,7 +68,7 @@ fn run(seed: u64) {
                 session: leader.session(),
                 version: 0,
                 matched: Slot(end as u64),
-                secured: Slot(0),
+                secured: Default::default(),
                 veterans: Default::default(),
             };
             assert_eq!(replies[1..], [accepted], "seed {seed}");

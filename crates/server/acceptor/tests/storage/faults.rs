@@ -275,7 +275,7 @@ fn a_full_disk_lets_the_leader_stall_and_takes_the_trim_from_an_accept_beyond_it
             version: 0,
             matched: Slot(40),
             gap: Default::default(),
-            secured: Slot(0),
+            secured: Default::default(),
             veterans: Default::default(),
         }]
     );

@@ -62,7 +62,9 @@ pub struct Leader {
     pub shares: Vec<Share>,
     pub committed: Slot,
     pub trim: Slot,
+    /// Firmly.
     pub secured: Slot,
+    pub locally_secured: Slot,
 }
 
 impl Leader {
@@ -71,6 +73,7 @@ impl Leader {
         let number = self.ballot.number + 1;
         self.ballot = Ballot { number, nonce: number };
         self.shares.truncate(kept);
+        self.locally_secured = Slot(0);
         self.recovered = Chain::default();
         self.shares.iter().for_each(|share| self.recovered.push(&share.tag));
     }
@@ -102,7 +105,7 @@ impl Leader {
             ballot,
             committed,
             trim,
-            secured,
+            secured: paxos::Secured { end: self.locally_secured.max(secured), firm_end: secured },
             ..Watermarks::default()
         })
     }

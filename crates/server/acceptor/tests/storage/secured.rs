@@ -27,7 +27,7 @@ fn filled() -> (Arc<MemoryDisk>, Node, Leader) {
 
 fn secured_after_restart(disk: &Arc<MemoryDisk>) -> Slot {
     drop(Node::start(disk));
-    Contents::read(disk.clone()).unwrap().watermarks.unverified().secured
+    Contents::read(disk.clone()).unwrap().watermarks.unverified().secured.firm_end
 }
 
 fn rot_the_last_share(disk: &MemoryDisk, leader: &Leader) {
@@ -198,7 +198,7 @@ fn it_outlives_power_cuts_among_new_terms_trims_and_a_disk_that_fills() {
     for seed in 0..1000 {
         let rng = &mut SmallRng::seed_from_u64(seed);
         let (disk, mut node, mut leader) = filled();
-        let mut acknowledged = (Ballot::default(), Slot(0));
+        let mut acknowledged = (Ballot::default(), paxos::Secured::default());
         for _ in 0..30 {
             let mut requests = vec![leader.prepare()];
             requests.extend(next_requests(&mut leader, &node, rng));
@@ -207,7 +207,7 @@ fn it_outlives_power_cuts_among_new_terms_trims_and_a_disk_that_fills() {
             let replies = node.handle(requests);
             for reply in replies.iter().flatten() {
                 if let &Reply::Accepted { session, secured, .. } = reply {
-                    assert_eq!(secured, leader.secured, "seed {seed}");
+                    assert_eq!(secured, leader.watermarks().unverified().secured, "seed {seed}");
                     acknowledged = (session.ballot, secured);
                 }
             }
@@ -239,6 +239,7 @@ fn next_requests(leader: &mut Leader, node: &Node, rng: &mut SmallRng) -> Vec<Re
     leader.deal(rng.random_range(0..4));
     let end = leader.shares.len();
     leader.secured = Slot(rng.random_range(leader.secured.0..=end as u64));
+    leader.locally_secured = Slot(rng.random_range(leader.locally_secured.0..=end as u64));
     leader.committed = Slot(rng.random_range(leader.committed.0..=leader.secured.0));
     if rng.random_ratio(1, 4) {
         leader.trim = Slot(rng.random_range(leader.trim.0..=leader.committed.0));

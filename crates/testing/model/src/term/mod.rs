@@ -16,10 +16,12 @@ use bytes::Bytes;
 use paxos::leader::{AcceptorView, Recovery, Standing, Timing};
 use paxos::messages::{Accept, Backfill, Confirmed, Promise};
 use paxos::{AcceptorId, AcceptorSet, Ballot, Chain, Incarnation, Leader, Opening, Reply, Request};
-use paxos::{DealingId, Round, Session, ShardId, Share, Signed, Slot, Tag, TestKey, Watermarks};
+use paxos::{
+    DealingId, Round, Secured, Session, ShardId, Share, Signed, Slot, Tag, TestKey, Watermarks,
+};
 
 use crate::earlier_life;
-use crate::history::{Copies, History, Record};
+use crate::history::{Copies, History, Record, Standbys};
 use crate::lies::{Lie, Lies, Rumour, Statement, signer};
 use crate::machine::{Machine, fragment};
 use crate::members::{founders, share_number};
@@ -43,8 +45,10 @@ pub struct Term {
     /// The latest that it has been shown, which is the one that liars claim to hold slots under.
     shown: Arc<Signed<Opening>>,
     lines: Vec<Line>,
-    /// A standby has the slots below this, less those that were recovered.
-    backed_up: Slot,
+    /// As it opened.
+    first_secured: Secured,
+    /// See [`Record::backed_up`].
+    backed_up: Secured,
     /// The round awaited by a read that this leader would answer wrongly.
     stale_read: Option<Round>,
     /// It has taken a true signature for a forged one, or the other way round.
@@ -79,7 +83,8 @@ impl Term {
             steps: Vec::new(),
             shown: known,
             lines: vec![Line::default(); setup.machines().count()],
-            backed_up: Slot(0),
+            first_secured: Secured::default(),
+            backed_up: Secured::default(),
             stale_read: None,
             has_misjudged: false,
             departed: Set::default(),
@@ -106,7 +111,8 @@ impl Term {
             end: self.leader.chain().end(),
             committed: self.leader.committed(),
             trim: self.leader.chain().start(),
-            secured: self.leader.recovered_end()..self.leader.secured() + 1,
+            secured: [self.first_secured, self.leader.secured()],
+            has_watermarks: true,
             backed_up: self.backed_up,
             is_established: self.leader.is_established() || self.setup.lacks(Rule::Establishment),
         });
@@ -222,14 +228,21 @@ impl Term {
         machine.disk().dealing(tag.slot).map(drop)
     }
 
-    pub fn may_back_up(&self) -> bool {
-        self.opening.is_some() && self.leader.secured() < self.leader.chain().end()
+    pub fn may_back_up(&self, by: Standbys) -> bool {
+        self.opening.is_some()
+            && by.end(self.leader.secured()) < self.leader.chain().end()
+            && (by == Standbys::Remote || self.setup.has_neighbour(self.leader.ballot().number))
     }
 
-    /// A standby says that it has the first slot that is not yet secured.
-    pub fn back_up(&mut self) {
-        self.backed_up = self.leader.secured() + 1;
-        self.leader.back_up(self.backed_up);
+    /// A standby says that it has the first slot that its copy would help to secure.
+    pub fn back_up(&mut self, by: Standbys) {
+        let end = by.end(self.leader.secured()) + 1;
+        self.backed_up.end = self.backed_up.end.max(end);
+        if by == Standbys::Remote {
+            self.backed_up.firm_end = end;
+        }
+        let is_blind = self.setup.lacks(Rule::Zones);
+        self.leader.back_up(if is_blind { Secured::firmly(end) } else { self.backed_up });
     }
 
     /// Sends the next thing that the acceptor needs: the prefix by tag, then one slot at a time.
@@ -295,8 +308,9 @@ impl Term {
     pub fn write(&mut self) {
         let dealing = self.leader.ballot().dealing();
         self.leader.extend(&Tag { dealing, ..self.blank_tag(self.leader.chain().end()) });
-        if !self.setup.may_be_alone(self.leader.ballot().number) && self.may_back_up() {
-            self.back_up();
+        let first = [Standbys::Any, Standbys::Remote].into_iter().find(|&it| self.may_back_up(it));
+        if let Some(by) = first.filter(|_| !self.setup.may_be_alone(self.leader.ballot().number)) {
+            self.back_up(by);
         }
     }
 
@@ -406,7 +420,8 @@ impl Term {
             }
             let session = self.lines[liar.index()].session.expect("it has promised");
             let (version, matched) = (self.leader.membership().version, Slot::LIMIT);
-            let (gap, secured, veterans) = (Default::default(), matched, AcceptorSet::ALL);
+            let (gap, secured, veterans) =
+                (Default::default(), Secured::firmly(matched), AcceptorSet::ALL);
             self.hear(liar, Reply::Accepted { session, version, matched, gap, secured, veterans });
         }
         if self.opening.is_some() && self.setup.size.liars > 0 {
@@ -446,7 +461,13 @@ impl Term {
 
     pub fn essence(&self) -> impl Hash {
         let faults = (self.has_misjudged, self.is_misled(), self.has_leaked);
-        let progress = (&self.steps, self.backed_up, self.departed, self.stale_read.is_some());
+        let progress = (
+            &self.steps,
+            self.first_secured,
+            self.backed_up,
+            self.departed,
+            self.stale_read.is_some(),
+        );
         (self.leader.essence(), progress, faults)
     }
 
@@ -531,8 +552,9 @@ impl Term {
 
     fn open(&mut self) {
         if self.setup.lacks(Rule::Securing) {
-            self.leader.back_up(Slot::LIMIT);
+            self.leader.back_up(Secured::firmly(Slot::LIMIT));
         }
+        self.first_secured = self.leader.secured();
         self.post();
         self.opening = self.leader.opening().cloned().map(Arc::new);
         // In a move, it matters under which step a slot is proposed.
@@ -606,7 +628,12 @@ impl Term {
         if let Reply::Accepted { secured, .. } = &mut reply
             && self.setup.lacks(Rule::StoredWatermarks)
         {
-            *secured = Slot::LIMIT;
+            *secured = Secured::firmly(Slot::LIMIT);
+        }
+        if let Reply::Accepted { secured, .. } = &mut reply
+            && self.setup.lacks(Rule::ExtraVote)
+        {
+            *secured = Secured::firmly(secured.end);
         }
         if let Reply::Accepted { veterans, .. } = &mut reply
             && (!self.setup.is_walk || self.setup.lacks(Rule::NamedVoters))

@@ -142,7 +142,7 @@ impl Term {
                         version,
                         matched: held(id),
                         gap: Default::default(),
-                        secured: held(id),
+                        secured: paxos::Secured::firmly(held(id)),
                         veterans: paxos::AcceptorSet::ALL,
                     },
                 );

@@ -90,26 +90,27 @@ impl World {
         self.cover_up();
         let mut voters = self.honest_acceptors();
         let needed = self.cx.scenario.quorums.accept() - self.liars().len();
+        let needed = needed + self.cx.dice.pick(&[0, 0, 0, 1]);
         let left_out = voters.split_off(needed.min(voters.len())).into_iter().map(Node::Acceptor);
         // Otherwise a standby has a copy, and recovery needs no acceptor's word.
-        let keepers = Vec::from_iter(self.keepers.iter().map(|host| Node::Keeper(host.id)));
-        for node in left_out.chain(keepers) {
+        for node in left_out.chain(self.keepers_beyond_the_zone_of(leader)) {
             self.part(Node::Keeper(leader), node, during.end);
         }
         (0..3).for_each(|_| self.call(usize::from(leader.0), true));
         self.nemesis.ambush = Some(Ambush { leader, voters, during });
     }
 
-    /// `keeper` has just committed. It is never heard of again, and its successor hears as few of
-    /// the honest voters as a quorum allows.
+    /// `keeper` has just committed. Neither it nor a neighbour is heard of again, and its successor hears
+    /// as few of the honest voters as a quorum allows.
     pub(super) fn spring_the_ambush(&mut self, keeper: KeeperId) {
         let now = self.cx.now;
         let is_due = |it: &mut Ambush| it.leader == keeper && it.during.contains(&now);
         let Some(Ambush { voters, .. }) = self.nemesis.ambush.take_if(is_due) else { return };
         tracing::info!("fault: a leader was cut off as it committed on the liars' votes");
         let until = self.cx.scenario.storm.min(now + self.cx.scenario.timeout() * 4);
-        for node in self.nodes() {
-            self.part(Node::Keeper(keeper), node, until);
+        let (spared, nodes) = (self.keepers_beyond_the_zone_of(keeper), self.nodes());
+        for &lost in nodes[..self.keepers.len()].iter().filter(|it| !spared.contains(it)) {
+            nodes.iter().for_each(|&node| self.part(lost, node, until));
         }
         let quorums = self.cx.scenario.quorums;
         let hidden = self.cx.dice.random_range(0..=quorums.acceptors() - quorums.prepare());

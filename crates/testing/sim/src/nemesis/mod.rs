@@ -99,6 +99,8 @@ pub enum Fault {
     /// An administrator has everything dealt afresh.
     Redeal,
     Marooning,
+    /// The leader cannot reach the keepers of other zones, and then is stranded.
+    LocalSecuring,
     // Only in a run with liars.
     NewPlots,
     Betrayal,
@@ -137,6 +139,7 @@ impl Nemesis {
             (FullDisk, 2),
             (Redeal, 3),
             (Marooning, 5),
+            (LocalSecuring, 8),
         ] {
             if dice.random_bool(variety) {
                 faults.extend(vec![fault; weight * dice.pick(&[1, 3])]);
@@ -298,6 +301,7 @@ impl World {
                 self.ask_for_a_pass(pass);
             }
             Fault::Marooning => self.maroon_the_leader(),
+            Fault::LocalSecuring => self.leave_the_leader_its_neighbours(),
             Fault::NewPlots => self.change_plots(),
             Fault::Betrayal => self.betray_the_leader(),
             Fault::Ambush => self.lay_an_ambush(),

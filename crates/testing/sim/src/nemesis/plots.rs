@@ -17,6 +17,7 @@ use crate::world::World;
 /// A later step of a plot.
 pub enum Twist {
     Duel,
+    Stranding(Duration),
     Defection(Schism),
     Relapse(KeeperId, Duration),
     Restart(Node),
@@ -42,6 +43,7 @@ impl World {
             Twist::Pass => self.ask_for_a_pass(Pass::Headers),
             Twist::Return(nodes) => self.harass(nodes),
             Twist::Duel => self.provoke_a_duel(),
+            Twist::Stranding(until) => self.strand_the_leader(until),
             Twist::Defection(schism) => self.defect(schism),
             Twist::Relapse(keeper, until) => self.press(keeper, until),
         }
@@ -92,6 +94,23 @@ impl World {
         (0..3).for_each(|_| self.call(usize::from(leader.0), true));
         let at = self.cx.now + self.cx.dice.up_to(self.cx.scenario.timeout() / 3);
         self.cx.schedule(at, Event::Twist(Twist::Duel));
+    }
+
+    pub(super) fn leave_the_leader_its_neighbours(&mut self) {
+        let Some(leader) = self.leader() else { return };
+        let (now, timeout) = (self.cx.now, self.cx.scenario.timeout());
+        let until = self.cx.scenario.storm.min(now + timeout * 4);
+        for node in self.keepers_beyond_the_zone_of(leader) {
+            self.part(Node::Keeper(leader), node, until);
+        }
+        let at = now + self.cx.dice.up_to(timeout * 3);
+        self.cx.schedule(at, Event::Twist(Twist::Stranding(until)));
+    }
+
+    pub(super) fn keepers_beyond_the_zone_of(&self, keeper: KeeperId) -> Vec<Node> {
+        let is_in_site = |id| self.cx.scenario.site.contains(&Node::Keeper(id));
+        let others = self.keepers.iter().map(|host| host.id).filter(|&id| id != keeper);
+        others.filter(|&id| !(is_in_site(id) && is_in_site(keeper))).map(Node::Keeper).collect()
     }
 
     pub(super) fn begin_a_schism(&mut self) {

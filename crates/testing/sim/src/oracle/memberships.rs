@@ -44,7 +44,7 @@ pub fn voters(membership: &Membership) -> Vec<Vec<MemberId>> {
 impl Memberships {
     pub fn new(scenario: &Scenario, first: Desired) -> Self {
         let machines =
-            scenario.acceptors().map(|id| (Node::Acceptor(id).member(), BTreeSet::new()));
+            scenario.acceptors().map(|id| (scenario.member(Node::Acceptor(id)), BTreeSet::new()));
         Self {
             applied: 0,
             dropped_under: BTreeMap::new(),

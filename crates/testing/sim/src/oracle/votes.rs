@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use paxos::messages::Accept;
 use paxos::{AcceptorId, Ballot, Chain, DealingId, HardState, Opening, Quorums, Reply, Slot};
-use paxos::{Rank, Tag, Watermarks};
+use paxos::{Rank, Secured, Tag, Watermarks};
 
 use super::memberships::voters;
 use crate::context::acceptor_machine;
@@ -40,7 +40,7 @@ struct Term {
     /// The version that the leader had when its last poll ended, and so has counted votes under.
     counting: u64,
     /// The most that each honest machine has said to be on its disk of [`Watermarks::secured`].
-    secured: BTreeMap<AcceptorId, Slot>,
+    secured: BTreeMap<AcceptorId, Secured>,
 }
 
 struct Step {
@@ -60,7 +60,7 @@ struct Voter {
     /// The last vote that has left it.
     voted: (Rank, Slot),
     /// The most that it has said to be on its disk of [`Watermarks::secured`].
-    secured: (Ballot, Slot),
+    secured: (Ballot, Secured),
     /// It is released from its votes under openings before this.
     retired_by: Rank,
     /// The log up to here was committed on the strength of its vote.
@@ -122,7 +122,7 @@ impl Votes {
 
     #[cfg(test)]
     pub fn has_secured_an_uncommitted_slot(&self) -> bool {
-        self.voters.iter().any(|voter| voter.secured.1 > self.end())
+        self.voters.iter().any(|voter| voter.secured.1.end > self.end())
     }
 
     pub fn dealing(&self, slot: Slot) -> Option<DealingId> {
@@ -157,7 +157,7 @@ impl Votes {
     /// A quorum under this opening must have taken it, and every slot that it lists.
     pub fn check_established(&self, rank @ Rank(ballot, version): Rank) {
         let end = self.step(rank).opening.recovered.end();
-        let votes = self.count(rank, |id| self.has_voted(id, rank, end));
+        let votes = self.votes_for(rank, end);
         let is_enough = votes >= self.quorums.accept();
         assert!(
             is_enough,
@@ -217,7 +217,7 @@ impl Votes {
         let joins = self.log.last().is_none_or(|&(last, _)| last == term.proposed[known - 1]);
         assert!(joins, "P1: {ballot} commits a log that forks from the committed one");
         let rank = Rank(ballot, version);
-        let votes = self.count(rank, |id| self.has_voted(id, rank, end));
+        let votes = self.votes_for(rank, end);
         for (id, _) in term.steps[&version].matched.iter().filter(|it| *it.1 >= end) {
             let voter = &mut self.voters[id.index()];
             if voter.retired_by < rank {
@@ -331,7 +331,7 @@ impl Votes {
             }
             Reply::Promise(promise) => voter.promised = voter.promised.max(promise.session.ballot),
             &Reply::Accepted { session, version, matched, ref gap, secured, .. } => {
-                if secured > Slot(0) {
+                if secured.end > Slot(0) {
                     voter.secured = voter.secured.max((session.ballot, secured));
                 }
                 voter.voted = voter.voted.max((Rank(session.ballot, version), matched));
@@ -354,10 +354,22 @@ impl Votes {
         &self.terms[&ballot].steps[&version]
     }
 
-    fn has_voted(&self, id: AcceptorId, rank: Rank, end: Slot) -> bool {
-        let claimed = self.voters[id.index()].claims.get(&rank.0);
-        let secured = self.terms[&rank.0].secured.get(&id);
-        self.step(rank).matched.get(&id).min(secured).max(claimed) >= Some(&end)
+    /// The valid votes for the slots below `end`. Unless all have stored that those are firmly
+    /// secured, one does not count.
+    fn votes_for(&self, rank: Rank, end: Slot) -> usize {
+        let count = |part: fn(&Secured) -> &Slot| {
+            self.count(rank, |id| {
+                let claimed = self.voters[id.index()].claims.get(&rank.0);
+                let secured = self.terms[&rank.0].secured.get(&id).map(part);
+                self.step(rank).matched.get(&id).min(secured).max(claimed) >= Some(&end)
+            })
+        };
+        let firm = count(|it| &it.firm_end);
+        if firm >= self.quorums.accept() {
+            return firm;
+        }
+        tracing::info!("a slot that was only locally secured was committed");
+        count(|it| &it.end).saturating_sub(1).max(firm)
     }
 
     /// The fewest machines that count in any set of voters under this opening.

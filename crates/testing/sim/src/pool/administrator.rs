@@ -39,7 +39,8 @@ impl World {
         let mut next = self.cx.pool.wanted().clone();
         for (from, to) in moves {
             let mut members = next.acceptors.iter_mut().chain(&mut next.keepers);
-            *members.find(|it| **it == from.member()).expect("it is wanted") = to.member();
+            *members.find(|it| it.id == from.id()).expect("it is wanted") =
+                self.cx.scenario.member(*to);
         }
         self.propose(next);
     }
@@ -52,7 +53,7 @@ impl World {
             let host = |id: AcceptorId| &self.acceptors[id.index()];
             if host(id).has_plot() && !self.cx.is_seated(Node::Acceptor(id)) {
                 let honest = scenario.twins(id).find(|&twin| !host(twin).has_plot());
-                *wanted = Node::Acceptor(honest.expect("only one of them lies")).member();
+                *wanted = scenario.member(Node::Acceptor(honest.expect("only one of them lies")));
             }
         }
         if next != *self.cx.pool.wanted() {
@@ -129,13 +130,13 @@ impl World {
         for index in (dice.pick(&[0, any])..).take(acceptors).map(|index| index % n) {
             let holder = acceptor_machine(next.acceptors[index].id);
             let twins = Vec::from_iter(scenario.twins(holder));
-            next.acceptors[index] = Node::Acceptor(dice.pick(&twins)).member();
+            next.acceptors[index] = scenario.member(Node::Acceptor(dice.pick(&twins)));
         }
         for index in (dice.random_range(0..scenario.keepers)..).take(keepers) {
             let all = self.keepers.iter().map(|host| Node::Keeper(host.id));
             let spares = Vec::from_iter(all.filter(|it| !it.is_wanted_by(&next)));
             let spare = spares.choose(&mut **dice).expect("there are spares");
-            next.keepers[index % scenario.keepers] = spare.member();
+            next.keepers[index % scenario.keepers] = scenario.member(*spare);
         }
         next
     }

@@ -388,7 +388,9 @@ fn serving() -> Story {
 }
 
 fn serving_with_a_site_of(keepers: &[KeeperId]) -> Story {
-    let mut story = calm(Tuning::default(), |scenario| scenario.site = keepers.to_vec());
+    let mut story = calm(Tuning::default(), |scenario| {
+        scenario.site = keepers.iter().map(|&id| Node::Keeper(id)).chain([acceptor(1)]).collect()
+    });
     story.world.keepers.iter_mut().for_each(|host| host.machine.clock.rate = 1000);
     story.require_service("the first start");
     // Until no standby is avoided for having started late.

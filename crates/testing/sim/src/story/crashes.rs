@@ -33,8 +33,20 @@ impl Story {
         let mut standbys = Vec::from_iter(world.seated_keepers().map(|it| Node::Keeper(it.id)));
         standbys.retain(|&node| node != leader);
 
+        let mut site = world.seated();
+        site.retain(|node| world.cx.scenario.site.contains(node));
+        let may_lose_site = site.contains(&leader)
+            && dishonest == 0
+            && standbys.iter().any(|node| !site.contains(node))
+            && site.iter().filter(|it| acceptors.contains(it)).count()
+                <= quorums.crashes_tolerated();
+
         world.is_operator_away = true;
-        match world.cx.dice.random_range(0..4) {
+        match world.cx.dice.random_range(0..if may_lose_site { 6 } else { 4 }) {
+            4.. => {
+                tracing::info!(?site, "story: the leader's site is lost");
+                self.crash_for_good(&site);
+            }
             0 => {
                 tracing::info!(?down, "story: all lose power, and some acceptors stay down");
                 self.cut_all_power(down);

@@ -280,7 +280,7 @@ fn a_step_that_is_lost_on_its_way_is_sent_again() {
         version: 2,
         matched: Slot::LIMIT,
         gap: Default::default(),
-        secured: Slot::LIMIT,
+        secured: paxos::Secured::firmly(Slot::LIMIT),
         veterans: paxos::AcceptorSet::ALL,
     };
     story.world.deliver(Packet::Reply(AcceptorId(5), story.leader(), late));

@@ -38,7 +38,7 @@ fn is_secured_and_with_two(site: &Site) -> Option<bool> {
     let read = |number: u8| {
         let folder = site.path(&format!("data/acceptor-{number}/shard-0"));
         let contents = Contents::read(Arc::new(RealDisk::open_read_only(folder).ok()?)).ok()?;
-        Some((contents.hard_state.end, contents.watermarks.unverified().secured))
+        Some((contents.hard_state.end, contents.watermarks.unverified().secured.firm_end))
     };
     let lacking = read(5)?.0.max(read(6)?.0).max(read(7)?.0);
     Some([read(3)?, read(4)?].iter().all(|&(end, secured)| end.min(secured) > lacking))

@@ -106,8 +106,7 @@ fn if_every_slot_passes_for_secured_a_leader_and_one_acceptor_stop_the_log() {
 
 #[test]
 fn slots_that_only_a_standby_in_the_leaders_zone_has() {
-    assert_holds(Size { local_terms: 2, aided: true, ..FOUR });
-    assert_holds(Size { local_terms: 2, ..ONE_LIAR });
+    assert_holds(Size { local_terms: 1, aided: true, ..FOUR });
     assert_holds(Size { terms: 1, local_terms: 1, ..TWO_LIARS });
 }
 

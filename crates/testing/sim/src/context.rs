@@ -157,7 +157,9 @@ impl DerefMut for Dice {
 /// More machines than any scenario has.
 static MEMBERS: LazyLock<BTreeMap<Node, Member>> = LazyLock::new(|| {
     let nodes = (0..24).flat_map(|id| [Node::Keeper(KeeperId(id)), Node::Acceptor(AcceptorId(id))]);
-    nodes.map(|node| (node, Member::new(node.to_string(), 0, ""))).collect()
+    // With AVX-512, glibc is slow to compare empty strings. That was a tenth of a run.
+    let member = |name: String| Member { zone: name.clone(), ..Member::new(&name, 0, &name) };
+    nodes.map(|node| (node, member(node.to_string()))).collect()
 });
 
 static MACHINES: LazyLock<BTreeMap<MemberId, u8>> = LazyLock::new(|| {

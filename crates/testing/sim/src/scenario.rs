@@ -175,8 +175,11 @@ impl Scenario {
     }
 
     pub fn member(&self, node: Node) -> paxos::Member {
-        let zone = if self.site.contains(&node) { "site" } else { "" };
-        paxos::Member { zone: zone.into(), ..node.member() }
+        let mut member = node.member();
+        if self.site.contains(&node) {
+            member.zone = "site".into();
+        }
+        member
     }
 
     pub fn founders(&self) -> Membership {

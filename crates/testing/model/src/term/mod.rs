@@ -265,7 +265,22 @@ impl Term {
         self.leader.send_shares(self.position(id)?, vec![share], NOW);
         self.has_leaked |= self.departed.contains(id);
         let accept = self.take_request(id)?;
-        self.exchange(id, accept, machine)
+        self.exchange(id, self.before_dispersal(slot, accept), machine)
+    }
+
+    /// The shares of a locally secured slot all leave before any is answered. Here they leave one by
+    /// one, so the last would otherwise always bring the word that a quorum has theirs.
+    fn before_dispersal(&self, slot: Slot, mut request: Request) -> Request {
+        let by_copies = |by: Standbys| by.end(self.first_secured).max(by.end(self.backed_up));
+        if let Request::Accept(_, accept) = &mut request
+            && (by_copies(Standbys::Remote)..by_copies(Standbys::Any)).contains(&slot)
+            && slot >= self.leader.committed()
+        {
+            let mut watermarks = *accept.watermarks.unverified();
+            watermarks.secured.firm_end = watermarks.secured.firm_end.min(slot);
+            accept.watermarks = signer().sign(watermarks);
+        }
+        request
     }
 
     pub fn has_backfill_for(&self, id: AcceptorId) -> bool {

@@ -315,6 +315,24 @@ fn the_leaders_site_is_lost_while_its_neighbour_is_the_backup() {
     story.require_service("losing the leader's site");
 }
 
+/// One vote more would not make up for them.
+#[test]
+fn a_site_with_two_acceptors_is_lost_while_the_leaders_neighbour_is_the_backup() {
+    let [first, second, remote] = [0, 1, 2].map(|id| Node::Keeper(KeeperId(id)));
+    let site = [first, second, acceptor(1), acceptor(2)];
+    let mut story = calm(Tuning::default(), |scenario| scenario.site = site.into());
+    story.world.condemned = vec![remote];
+    story.require_service("the first start");
+    story.wait(5000 * MS);
+    story.cut_the_leader_from(&[1, 2, 5, 6, 7].map(acceptor), 100 * MS);
+    story.world.call(usize::from(story.leader().0), true);
+    story.wait(25 * MS);
+    story.world.condemned.clear();
+    story.crash_for_good(&site);
+    story.world.start(remote);
+    story.require_service("losing the leader's site");
+}
+
 /// No more than two machines are ever down at once.
 #[test]
 fn a_keeper_loses_an_unsynced_copy_and_then_the_other_crashes_with_an_acceptor() {

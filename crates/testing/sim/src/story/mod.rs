@@ -12,6 +12,8 @@ mod fitness_scripts;
 #[cfg(test)]
 mod full_disks;
 #[cfg(test)]
+mod latency;
+#[cfg(test)]
 mod leader_transfers;
 #[cfg(test)]
 mod liars;

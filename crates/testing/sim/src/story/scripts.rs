@@ -511,7 +511,9 @@ pub(super) fn calm(tuning: Tuning, adjust: impl FnOnce(&mut Scenario)) -> Story 
         },
     };
     adjust(&mut scenario);
-    Story { world: World::new(scenario, Dice::new(0)), events: 0 }
+    // Any change to the code gives a script other luck. This shows whether it depends on that.
+    let seed = std::env::var("STORY_SEED").map_or(0, |it| it.parse().expect("a number"));
+    Story { world: World::new(scenario, Dice::new(seed)), events: 0 }
 }
 
 pub(super) fn acceptor(number: u8) -> Node {

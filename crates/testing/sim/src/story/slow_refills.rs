@@ -97,10 +97,17 @@ fn a_new_keeper_gets_committed_values_from_three_acceptors_and_the_last_with_the
     story.world.cx.network.downlinks.insert(standby, Uplink::default());
     story.world.start(standby);
     let began = story.world.cx.now;
+    // A read would fetch its values a second time, beside the refill.
+    story.require("a leader with every value", |world| {
+        let mut statuses = world.keepers.iter().filter_map(|host| host.status(&world.cx));
+        statuses.any(|it| {
+            it.state == keeper::State::Leader && !it.lag.is_uncounted && it.lag.values == 0
+        })
+    });
+    let carried_bytes = story.world.cx.network.downlinks[&standby].carried_bytes;
     story.require_service("losing every keeper");
     // A term that lacked the last slot's fragments would be stuck until it was given up.
     assert!(story.world.cx.now - began < 5000 * MS, "it took {:?}", story.world.cx.now - began);
-    let carried_bytes = story.world.cx.network.downlinks[&standby].carried_bytes;
     let copies = carried_bytes as f64 / (VALUE_BYTES * usize::from(ARCHIVED)) as f64;
     assert!((1.0..1.7).contains(&copies), "each byte crossed {copies} times");
 }

@@ -224,3 +224,25 @@ func TestASecondWriterIsRefusedAndAStalledOneShowsAsStale(t *testing.T) {
 	last.fails("another cluster")
 	v.verify().succeeds("40 records")
 }
+
+func TestABundleIsRestoredAsOneTransaction(t *testing.T) {
+	t.Parallel()
+	s, v := startSite(t, cluster.Options{AsInit: true}), newVault(t)
+	v.backUp(s).succeeds(upToDate)
+	var puts []clientv3.Op
+	for resource := range 10_000 {
+		puts = append(puts, put(fmt.Sprint("patient/1/", resource), 150))
+	}
+	s.do(puts...)
+	right := s.records("")
+	v.backUp(s).succeeds(upToDate)
+	deletedAt := s.do(clientv3.OpDelete("patient/1/", clientv3.WithPrefix()))
+	v.restore(s, "--prefix=patient/1/").succeeds("10000 brought back")
+	found := s.records("")
+	requireSame(t, found, right, false)
+	for _, record := range found {
+		if record.ModRevision != deletedAt+1 {
+			t.Fatalf("%q came back at revision %d, after a delete at %d", record.Key, record.ModRevision, deletedAt)
+		}
+	}
+}

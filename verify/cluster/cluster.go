@@ -28,6 +28,7 @@ const Patience = 90 * time.Second
 type Options struct {
 	Sharing string         // "ssms" (also when empty) or "shamir"
 	WAN     bool           // the delays of the larkspur profile
+	AsInit  bool           // the limits and partitions that `blindlog init` writes
 	Tuning  map[string]any // keys of cluster.toml's [tuning] table
 
 	Shards         int  // one if zero
@@ -163,6 +164,9 @@ func (c *Cluster) generate(options Options) error {
 	}
 	if options.Shards > 1 {
 		dev.Args = append(dev.Args, "--shards", strconv.Itoa(options.Shards))
+	}
+	if options.AsInit {
+		dev.Args = append(dev.Args, "--as-init")
 	}
 	if options.WAN {
 		dev.Args = append(dev.Args, "--wan", "larkspur")

@@ -40,6 +40,11 @@ impl DevCluster {
         }
         text + include_str!("dev/tuning.toml")
     }
+
+    /// The same, with all that an application would notice of a cluster from `blindlog init`.
+    pub fn to_toml_as_init(&self) -> String {
+        self.to_toml() + crate::description::LIMITS
+    }
 }
 
 fn node(name: &str, role: &str, zone: &str, port: u32) -> String {

@@ -38,4 +38,4 @@ pub use revocations::{Revocation, node_subject};
 pub use rules::{SHARDS_MAX, Violation};
 pub use shard::{Move, Shard};
 pub use spelling::Spelling;
-pub use tuning::{HISTORY_BYTES_MIN, Pace, Tuning};
+pub use tuning::{HISTORY_BYTES_MIN, Pace, Tuning, TxnLimits};

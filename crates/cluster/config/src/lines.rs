@@ -70,6 +70,7 @@ impl Tables {
             UnknownZone { user: node, .. } | KeeperUntrusted { keeper: node, .. } => {
                 named(node, &["zone"])
             }
+            TxnLimits => at(&self.tuning, &["txn_operations_max", "txn_bytes_max"]),
             MissingKey { node, .. } => named(node, &[]),
             StrayKey { node, key, .. } => named(node, std::slice::from_ref(key)),
             NoSuchShare { user, .. } => named(user, &["share"]),

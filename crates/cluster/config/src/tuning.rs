@@ -11,6 +11,20 @@ const MIB: usize = 1 << 20;
 /// What history may take by default, however few the records.
 pub const HISTORY_BYTES_MIN: u64 = 4 << 30;
 
+/// How large a transaction may be.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct TxnLimits {
+    /// Of its comparisons, and of each branch.
+    pub operations: usize,
+    pub bytes: usize,
+}
+
+impl TxnLimits {
+    pub const ETCD: Self = Self { operations: 128, bytes: 1536 << 10 };
+    /// What one slot has room for. `blindlog init` writes these.
+    pub const MAX: Self = Self { operations: 10_000, bytes: 32 * MIB };
+}
+
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
@@ -21,6 +35,15 @@ pub struct Tuning {
     /// answers take more than a fiftieth of this, a crowded keeper refuses requests.
     #[serde(deserialize_with = "units::duration")]
     pub request_timeout: Duration,
+    // Higher limits let a patient's bundle be one transaction. They are etcd's unless set, so that
+    // a cluster from an earlier release refuses what it always did. `init` sets the highest. See
+    // journal/whole-bundles.md.
+    /// As etcd's `--max-txn-ops`.
+    #[serde(deserialize_with = "units::count")]
+    pub txn_operations_max: usize,
+    /// As etcd's `--max-request-bytes`, for transactions. One record never has over 1.5 MiB.
+    #[serde(deserialize_with = "units::size")]
+    pub txn_bytes_max: usize,
     /// How long the leader gathers commands for one batch.
     #[serde(deserialize_with = "units::delay")]
     pub batch_interval: Duration,
@@ -126,6 +149,8 @@ impl Default for Tuning {
         Self {
             election_timeout: Duration::from_millis(700),
             request_timeout: Duration::from_secs(5),
+            txn_operations_max: TxnLimits::ETCD.operations,
+            txn_bytes_max: TxnLimits::ETCD.bytes,
             batch_interval: Duration::from_millis(3),
             batch_bytes_max: MIB,
             batch_commands_max: 4096,
@@ -155,6 +180,10 @@ impl Default for Tuning {
 }
 
 impl Tuning {
+    pub fn txn_limits(&self) -> TxnLimits {
+        TxnLimits { operations: self.txn_operations_max, bytes: self.txn_bytes_max }
+    }
+
     pub fn redeal_pace(&self) -> Pace {
         let timely = Pace { least: 64 * MIB as u64, time: self.redeal_time };
         self.redeal_bytes_per_second.map_or(timely, Pace::fixed)

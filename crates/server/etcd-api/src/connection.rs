@@ -15,13 +15,14 @@ use tonic::{Code, Status};
 
 use crate::answer::Answer;
 use crate::cork::Progress;
-use crate::grpc::{self, Incoming, Responder, decode};
+use crate::grpc::{self, Incoming, MESSAGE_BYTES_MAX, Responder, decode};
 use crate::inflow::Inflow;
 use crate::keepalive::Keepalive;
 use crate::metadata::{Metadata, Terms};
 use crate::metering;
 use crate::not_grpc::{self, Fault};
 use crate::quota::{CALL_WINDOW_BYTES, ConnectionQuota, client_id};
+use crate::readers::off_thread;
 use crate::receipt::Receipts;
 use crate::rights::{Caller, Need};
 use crate::tables::Tables;
@@ -179,11 +180,21 @@ impl Connection {
         let method = Method::at(call.uri().path())?;
         let is_txn = call.uri().path().ends_with("/Txn");
         let metadata = Metadata::of(call.headers());
-        let (message, _memory) = self.receive(call.into_body()).await?;
-        let count = if is_txn { operations::count(&message) } else { 0 };
+        let more_bytes = if is_txn { api.txn_limits().bytes } else { 0 };
+        let bytes_max = MESSAGE_BYTES_MAX + more_bytes.saturating_sub(records::WRITE_BYTES_MAX);
+        let (message, _memory) = self.receive(call.into_body(), bytes_max).await?;
+        let is_long = message.len() > MESSAGE_BYTES_MAX;
+        let count = match is_long.then(|| message.clone()) {
+            Some(txn) => Box::pin(off_thread(move || operations::count(&txn))).await,
+            None if is_txn => operations::count(&message),
+            None => 0,
+        };
+        if count > operations::COUNT_MAX {
+            return Err(errors::rejected(records::Rejection::TooManyOperations));
+        }
         let operations = quota.operations(count).await?;
         match method {
-            Method::Kv(decode) if operations.is_some() => {
+            Method::Kv(decode) if is_long || operations.is_some() => {
                 let (connection, mut moved) = (self.clone(), meter.take());
                 let call = async move {
                     let _operations = operations;
@@ -200,7 +211,11 @@ impl Connection {
     }
 
     /// A call's one message, and the room that it takes.
-    pub async fn receive(&self, body: RecvStream) -> Result<(Bytes, impl Sized), Status> {
+    pub async fn receive(
+        &self,
+        body: RecvStream,
+        bytes_max: usize,
+    ) -> Result<(Bytes, impl Sized), Status> {
         let Self { api, caller, quota, .. } = self;
         let mut stream = Inflow::new(body);
         // Before a revoked client can take up memory.
@@ -209,7 +224,7 @@ impl Connection {
             stream.gather_during(api.gate.check(caller, Need::Admission)).await?;
         }
         let arrival = std::pin::pin!(async {
-            let mut incoming = Incoming::begin(stream, &self.receiving).await?;
+            let mut incoming = Incoming::begin(stream, bytes_max, &self.receiving).await?;
             let memory = quota.memory(incoming.length(), incoming.held_bytes_max());
             let memory = incoming.stream.gather_during(memory).await?;
             Ok((incoming.finish(&self.receiving).await?, memory))
@@ -234,7 +249,7 @@ impl Connection {
         // Kept as it came: decoded, a nested transaction is thirty times the size.
         let read = is_read.then_some(message);
         let terms = Terms { deadline: metadata.deadline, id: id.as_ref(), shard: metadata.shard };
-        let answer = api.kv(request, permit, quota, terms, meter).await;
+        let mut answer = api.kv(request, permit, quota, terms, meter).await;
         let Some(read) = read else {
             // With an id, a library may send it again as often as it likes.
             return if id.is_some() {
@@ -243,6 +258,10 @@ impl Connection {
                 answer.map_err(|it| metadata.library.error_of_write(it))
             };
         };
+        while answer.as_ref().is_err_and(errors::is_deleting) {
+            api.pause_for_deletion().await?;
+            answer = Box::pin(api.kv(decode(read.clone())?, permit, quota, terms, meter)).await;
+        }
         if api.gate.is_outdated(permit) {
             api.gate.check_again(caller, Need::Request(&decode(read)?))?;
         }

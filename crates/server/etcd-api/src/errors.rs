@@ -46,6 +46,10 @@ pub fn is_unknown_outcome(status: &Status) -> bool {
     status.message() == TIMED_OUT
 }
 
+pub fn is_deleting(status: &Status) -> bool {
+    status.message() == Rejection::Deleting.to_string()
+}
+
 pub fn permission_denied() -> Status {
     Status::permission_denied("etcdserver: permission denied")
 }
@@ -61,7 +65,7 @@ pub fn rejected(rejection: Rejection) -> Status {
             Code::ResourceExhausted
         }
         AnswerGone { .. } => Code::AlreadyExists,
-        Loading => Code::Unavailable,
+        Loading | Deleting => Code::Unavailable,
         IdTooOld | NotEmpty | LoadTakenOver | LoadOutOfOrder => Code::FailedPrecondition,
         LeaseNotFound => Code::NotFound,
         Malformed => Code::Internal,

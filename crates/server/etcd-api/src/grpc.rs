@@ -52,12 +52,16 @@ pub struct Incoming {
 }
 
 impl Incoming {
-    pub async fn begin(mut stream: Inflow, receiving: &Progress) -> Result<Self, Status> {
+    pub async fn begin(
+        mut stream: Inflow,
+        length_max: usize,
+        receiving: &Progress,
+    ) -> Result<Self, Status> {
         let mut arrived = next_frame(&mut stream, receiving).await?;
         while arrived.len() < PREFIX_BYTES {
             arrived = [arrived, next_frame(&mut stream, receiving).await?].concat().into();
         }
-        let length = take_prefix(&mut arrived, MESSAGE_BYTES_MAX)?;
+        let length = take_prefix(&mut arrived, length_max)?;
         if arrived.len() < SLICE_BYTES_MIN {
             arrived = Bytes::copy_from_slice(&arrived);
         }

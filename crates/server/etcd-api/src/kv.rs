@@ -34,7 +34,7 @@ impl Api {
         terms: Terms<'_>,
         meter: &mut meters::Request,
     ) -> Result<Answer, Status> {
-        request.validate().map_err(errors::rejected)?;
+        request.validate(|| self.txn_limits()).map_err(errors::rejected)?;
         let named = terms.shard.in_cluster(&self.cluster)?;
         let (shard, request) = match (request, named) {
             // To a shard, that means: pass over the keys that are in others.
@@ -125,6 +125,8 @@ impl Api {
             }
         }
         let mut surveys = 0;
+        let deleted_from =
+            if let Request::DeleteRange(it) = &request { Some(it.key.clone()) } else { None };
         loop {
             let seal = |request: Request| {
                 Command::on_connection(quota.number, quota.client, permit.version, |body| {
@@ -165,8 +167,16 @@ impl Api {
                     room = Some(quota.write_responses.take(response_bytes_max).await?);
                 }
                 Some(Err(Rejection::Unfinished)) if surveys < SURVEYS_MAX => surveys += 1,
+                Some(Err(Rejection::Deleting)) => self.pause_for_deletion().await?,
                 Some(Err(rejection)) => return Ok(Err(rejection)),
-                Some(Ok(response)) => return Ok(Ok(Answer { shard, response, room })),
+                Some(Ok(response)) => {
+                    return match deleted_from.filter(|_| records::is_unfinished_delete(&response)) {
+                        Some(key) => {
+                            Box::pin(self.await_deletion(shard, key, response, quota)).await.map(Ok)
+                        }
+                        None => Ok(Ok(Answer { shard, response, room })),
+                    };
+                }
                 None => {}
             }
             request = Request::decode(command.body()).map_err(errors::rejected)?;

@@ -14,6 +14,7 @@ mod closing;
 mod cluster;
 mod connection;
 mod cork;
+mod deletion;
 mod errors;
 mod fetching;
 mod grpc;
@@ -136,6 +137,10 @@ pub async fn serve(
 }
 
 impl Api {
+    fn txn_limits(&self) -> config::TxnLimits {
+        self.host.identity().view().committed_or_file().tuning.txn_limits()
+    }
+
     async fn until_closing(&self) {
         self.closing.until_begun().await;
     }

@@ -9,6 +9,9 @@ const SUCCESS: u32 = 2;
 const FAILURE: u32 = 3;
 const NESTED: u32 = 4;
 
+/// The most that a message of etcd's largest size can have. No limit that is set admits more.
+pub const COUNT_MAX: usize = crate::grpc::MESSAGE_BYTES_MAX / 2;
+
 /// The comparisons and operations at any depth. A malformed message counts as full of them, since
 /// the decoder may build a great many before it notices.
 pub fn count(txn: &[u8]) -> usize {
@@ -18,7 +21,7 @@ pub fn count(txn: &[u8]) -> usize {
 fn try_count(txn: &[u8]) -> Option<usize> {
     let (mut pending, mut count) = (vec![txn], 0);
     while let Some(mut txn) = pending.pop() {
-        while !txn.is_empty() {
+        while !txn.is_empty() && count <= COUNT_MAX {
             let (number, mut body) = take_field(&mut txn)?;
             count += usize::from(matches!(number, COMPARE | SUCCESS | FAILURE));
             while matches!(number, SUCCESS | FAILURE) && !body.is_empty() {

@@ -42,11 +42,13 @@ const CLIENT_REQUEST_BYTES: usize = 512 * MIB;
 const CONNECTION_REQUEST_BYTES: usize = 15 * MIB;
 /// Large messages get only this part of it, so that small ones never queue behind them.
 const CONNECTION_LARGE_BYTES: usize = 8 * MIB;
+/// For what a transaction has beyond that: ten of the largest.
+const CLIENT_BUNDLE_BYTES: usize = 256 * MIB;
 pub const SMALL_BYTES_MAX: usize = 64 << 10;
 /// For what has arrived of the calls that wait for room: all that four connections can send.
 const CLIENT_WAITING_BYTES: usize = 4 * CONNECTION_CALLS * CALL_WINDOW_BYTES;
 
-/// Only nested transactions can have more operations than the first of these. A client's get room
+/// Transactions with more operations than the first of these need room. A client's get room
 /// for the second, which is some 200 MB once decoded.
 const FEW_OPERATIONS: usize = 512;
 const CLIENT_OPERATIONS: usize = 512 << 10;
@@ -88,6 +90,7 @@ pub struct KeeperQuota {
     pub tables: Pool,
     waiting: Pool,
     requests: Pool,
+    bundles: Pool,
     operations: Pool,
     /// By shard, so that one that is stuck does not close the door on the others.
     pub reads: Vec<Admission>,
@@ -117,6 +120,7 @@ pub struct ConnectionQuota {
     waiting: Room,
     large_bytes: Semaphore,
     requests: Room,
+    bundles: Room,
     operations: Room,
     pub load: ConnectionLoad,
     /// Tells it from the other connections of its client.
@@ -157,6 +161,7 @@ impl KeeperQuota {
             tables: Pool::new(CLIENT_TABLE_BYTES),
             waiting: Pool::new(CLIENT_WAITING_BYTES),
             requests: Pool::new(CLIENT_REQUEST_BYTES),
+            bundles: Pool::new(CLIENT_BUNDLE_BYTES),
             operations: Pool::new(CLIENT_OPERATIONS),
             reads: (0..shards).map(|_| Admission::new(request_timeout)).collect(),
             watches: Pool::new(CLIENT_WATCH_BYTES),
@@ -189,6 +194,7 @@ impl ConnectionQuota {
             waiting: keeper.waiting.room(client),
             large_bytes: Semaphore::new(CONNECTION_LARGE_BYTES),
             requests: keeper.requests.room_up_to(client, CONNECTION_REQUEST_BYTES),
+            bundles: keeper.bundles.room(client),
             operations: keeper.operations.room(client),
             load: ConnectionLoad::of(client),
             number: rand::random(),
@@ -230,6 +236,8 @@ impl ConnectionQuota {
         message_bytes: usize,
         unread_bytes: usize,
     ) -> Result<impl Sized + '_, Status> {
+        let excess_bytes = message_bytes.saturating_sub(CONNECTION_LARGE_BYTES);
+        let message_bytes = message_bytes - excess_bytes;
         let large_bytes = if message_bytes > SMALL_BYTES_MAX { message_bytes } else { 0 };
         let large_bytes = u32::try_from(large_bytes).expect("messages are bounded");
         let large = match self.large_bytes.try_acquire_many(large_bytes) {
@@ -239,11 +247,18 @@ impl ConnectionQuota {
                 self.large_bytes.acquire_many(large_bytes).await.expect("it is never closed")
             }
         };
-        if let Some(grant) = self.requests.try_take(message_bytes) {
-            return Ok((large, grant));
+        if excess_bytes == 0
+            && let Some(grant) = self.requests.try_take(message_bytes)
+        {
+            return Ok((large, grant, None));
         }
         let _unread = self.unread(unread_bytes)?;
-        Ok((large, Box::pin(self.requests.take_in_turn(message_bytes)).await?))
+        let grant = Box::pin(self.requests.take_in_turn(message_bytes)).await?;
+        let excess = match excess_bytes {
+            0 => None,
+            _ => Some(Box::new(Box::pin(self.bundles.take(excess_bytes)).await?)),
+        };
+        Ok((large, grant, excess))
     }
 
     /// Room to decode a transaction of `count` operations, until the result is dropped.

@@ -81,7 +81,8 @@ impl Connection {
     ) -> Result<Option<()>, Status> {
         let Self { api, caller, quota, .. } = self;
         let terms = Terms { deadline: None, id: None, shard: NamedShard::of(call.headers()) };
-        let (message, _memory) = self.receive(call.into_body()).await?;
+        let (message, _memory) =
+            self.receive(call.into_body(), crate::grpc::MESSAGE_BYTES_MAX).await?;
         let range: RangeRequest = decode(message)?;
         let request = Request::Range(range.clone());
         let need = Need::Request(&request);
@@ -134,7 +135,7 @@ impl Connection {
 
 /// With etcd's errors.
 fn check(request: &Request, range: &RangeRequest) -> Result<(), Status> {
-    request.validate().map_err(errors::rejected)?;
+    request.validate(|| config::TxnLimits::ETCD).map_err(errors::rejected)?;
     if !records::is_in_order(range) {
         return Err(Status::unimplemented("RangeStream does not support custom sort orders"));
     }
@@ -173,8 +174,12 @@ impl Stream<'_> {
 
     async fn add_cursor(&mut self, shard: ShardId, range: RangeRequest) -> Outcome<()> {
         let mut cursor = Cursor { shard, range, store: None, chunk: Chunk::default() };
-        let read = cursor.advance(self.api, self.quota, self._room.is_some()).await?;
-        Ok(read.map(|()| self.cursors.push(cursor)))
+        loop {
+            match cursor.advance(self.api, self.quota, self._room.is_some()).await? {
+                Err(Rejection::Deleting) => self.api.pause_for_deletion().await?,
+                read => return Ok(read.map(|()| self.cursors.push(cursor))),
+            }
+        }
     }
 
     async fn next(&mut self) -> Result<Response, Status> {

@@ -37,7 +37,9 @@ pub fn read_chunk(
     let Request::Range(range) = request else { return Err(Rejection::Malformed.into()) };
     let view = &Metered { view, meter: &Meter::new(budget.keys, progress) };
     request.check_branches(view)?;
-    view.meter.gathering(|| encode_chunk(view, Counters::for_client(view)?, range, budget))
+    let counters = Counters::for_client(view)?;
+    request.check_deletion(view, &counters)?;
+    view.meter.gathering(|| encode_chunk(view, counters, range, budget))
 }
 
 /// Like [`read_chunk`], of a store that is being loaded, and of no other.

@@ -13,6 +13,7 @@ mod choice;
 mod chunk;
 mod clock;
 mod counts;
+mod deletion;
 mod history;
 mod ids;
 mod load;
@@ -47,6 +48,7 @@ pub use branch::{
 };
 pub use chunk::{Chunk, last_chunk, read_chunk, read_loaded};
 pub use counts::derive;
+pub use deletion::is_unfinished_delete;
 pub use history::History;
 pub use ids::{ID_BYTES_MAX, IdLimits, RequestId};
 pub use load::{LOAD_ROWS_MAX, load_command};
@@ -139,6 +141,16 @@ impl Records {
         Ok(reply)
     }
 
+    /// The deletes that no command is waiting for.
+    fn delete_in_background(&self, tx: &mut Transaction) -> Result<(), Failure> {
+        if Counters::load(tx)?.is_deleting {
+            let mut writing = Writing::begin(tx, 0, *self.history_age.lock())?;
+            deletion::advance(&mut writing)?;
+            self.pace.count(writing.finish());
+        }
+        Ok(())
+    }
+
     fn try_execute(&self, mut command: Bytes, tx: &mut Transaction) -> Result<Bytes, Failure> {
         // These two are only ever sent for a put.
         if tx.is_held() && matches!(command.first(), Some(&(branch::BRANCH | branch::FIND_BELOW))) {
@@ -170,13 +182,23 @@ impl Records {
         }
         let history_age = *self.history_age.lock();
         let mut writing = Writing::begin(tx, response_bytes, history_age)?;
+        request.check_deletion(writing.tx, &writing.counters)?;
         writing.sealed_from = sealed_from;
         writing.put_keys = is_unmarked.as_ref().map(|_| Default::default());
         let reply = match &request {
             Request::Range(range) => rejection::accept_encoded(&writing.range(range)?),
             Request::Put(put) => rejection::accept(&writing.put(put)?),
+            Request::DeleteRange(delete) if delete.prev_kv => {
+                rejection::accept_encoded(&writing.delete_range(delete, usize::MAX)?)
+            }
             Request::DeleteRange(delete) => {
-                rejection::accept_encoded(&writing.delete_range(delete)?)
+                match writing.delete_range(delete, deletion::KEYS_AT_ONCE) {
+                    Err(Failure::Rejected(Rejection::TooManyKeys)) => {
+                        tx.discard();
+                        return deletion::begin(delete, tx);
+                    }
+                    response => rejection::accept_encoded(&response?),
+                }
             }
             Request::Txn(txn) => rejection::accept(&writing.txn(txn)?),
             Request::Compact(compact) => rejection::accept(&writing.compact(compact)?),
@@ -229,6 +251,7 @@ impl StateMachine for Records {
     }
 
     fn housekeep(&self, tx: &mut Transaction) -> Result<(), store::Error> {
+        self.delete_in_background(tx).map_err(Failure::into_fault)?;
         self.ids.housekeep(tx)?;
         let retention = (self.retention)().at(tx.live_bytes());
         *self.history_age.lock() = retention.age;
@@ -273,6 +296,7 @@ pub fn read_until_cancelled(
     let view = &Metered { view, meter };
     request.check_branches(view)?;
     let (counters, sort_bytes) = (Counters::for_client(view)?, budget.response_bytes);
+    request.check_deletion(view, &counters)?;
     let mut reading = Reading { view, counters, budget: &mut budget, sort_bytes };
     meter.gathering(|| match request {
         Request::Range(range) => reading.range(range),
@@ -293,6 +317,7 @@ pub fn read_part(
     let view = &Metered { view, meter: &Meter::new(budget.keys, progress) };
     request.check_branches(view)?;
     let counters = Counters::for_client(view)?;
+    request.check_deletion(view, &counters)?;
     view.meter
         .gathering(|| Reading { view, counters, budget: &mut budget, sort_bytes: 0 }.part(range))
 }

@@ -82,13 +82,18 @@ pub enum Rejection {
     LoadTakenOver,
     #[error("blindlog: a row or a step does not follow from those that were loaded before it")]
     LoadOutOfOrder,
+    #[error("blindlog: a large range is being deleted there; try again when that has ended")]
+    Deleting,
 }
 
 impl Rejection {
     /// Whether the same request may get on in another try. Such an answer is not remembered.
     pub fn is_lack(self) -> bool {
         use Rejection::*;
-        matches!(self, NoSpace | ResponseTooLarge | TooManyKeys | Unfinished | TooManyIds | Loading)
+        matches!(
+            self,
+            NoSpace | ResponseTooLarge | TooManyKeys | Unfinished | TooManyIds | Loading | Deleting
+        )
     }
 }
 
@@ -107,6 +112,16 @@ impl From<store::Error> for Failure {
             store::Error::TooMuchWork => Rejection::TooManyKeys.into(),
             store::Error::Unfinished => Rejection::Unfinished.into(),
             fault => Self::Fault(fault),
+        }
+    }
+}
+
+impl Failure {
+    /// For housekeeping, which asks for nothing that could be rejected.
+    pub(crate) fn into_fault(self) -> store::Error {
+        match self {
+            Self::Fault(fault) => fault,
+            Self::Rejected(_) => crate::rows::inconsistent(),
         }
     }
 }

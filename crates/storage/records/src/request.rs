@@ -210,7 +210,7 @@ fn append_kind(kind: u8, request: &impl Message, to: &mut Vec<u8>) {
 }
 
 /// The ranges, puts and deletes of both branches, at any depth.
-fn leaves(txn: &TxnRequest) -> impl Iterator<Item = &Operation> {
+pub(crate) fn leaves(txn: &TxnRequest) -> impl Iterator<Item = &Operation> {
     let mut pending: Vec<_> = txn.success.iter().chain(&txn.failure).collect();
     std::iter::from_fn(move || {
         loop {

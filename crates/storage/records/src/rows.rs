@@ -4,6 +4,7 @@
 //! |-------------|--------------|-----------|
 //! | `b` + partition |          |           |
 //! | `c`         | [`Counters`] |           |
+//! | `d`         | [a large delete](crate::deletion) that is under way | |
 //! | `i`, and more | [request ids](crate::ids) | |
 //! | `k` + key   | [`Latest`]   |           |
 //! | `l`         | the state of [a load](crate::load) | |
@@ -51,9 +52,12 @@ pub struct Counters {
     pub swept: Stamp,
     /// What sweeping to the end would free.
     pub history_bytes: u64,
-    /// Whether [a load](crate::load) keeps clients out. If so, the row has one more byte.
+    /// Whether [a load](crate::load) keeps clients out.
     #[serde(skip)]
     pub is_loading: bool,
+    /// Whether [a large delete](crate::deletion) is under way.
+    #[serde(skip)]
+    pub is_deleting: bool,
 }
 
 /// Names a version: its revision, and its place among that revision's changes.
@@ -177,7 +181,11 @@ impl Counters {
         swept: Stamp { revision: 0, change: 0 },
         history_bytes: 0,
         is_loading: false,
+        is_deleting: false,
     };
+    /// The row ends with a byte of these flags, if any is set.
+    const LOADING: u8 = 1;
+    const DELETING: u8 = 2;
 
     /// Every answer to a client begins with this.
     pub fn for_client(view: &impl View) -> Result<Self, Failure> {
@@ -195,15 +203,18 @@ impl Counters {
 
     pub fn save(&self, tx: &mut Transaction) {
         let mut head = encode(self);
-        if self.is_loading {
-            head.push(1);
+        let flags =
+            u8::from(self.is_loading) * Self::LOADING + u8::from(self.is_deleting) * Self::DELETING;
+        if flags != 0 {
+            head.push(flags);
         }
         tx.put(COUNTERS, &head, Bytes::new());
     }
 
     pub fn from_head(head: &[u8]) -> Result<Self, Error> {
         let (counters, rest) = postcard::take_from_bytes(head).map_err(|_| inconsistent())?;
-        Ok(Self { is_loading: !rest.is_empty(), ..counters })
+        let has = |flag| rest.first().is_some_and(|flags| flags & flag != 0u8);
+        Ok(Self { is_loading: has(Self::LOADING), is_deleting: has(Self::DELETING), ..counters })
     }
 
     fn decode(row: Option<Row>) -> Result<Self, Error> {
@@ -500,7 +511,7 @@ mod tests {
             compacted: 7,
             swept: stamp,
             history_bytes: 8,
-            is_loading: false,
+            ..Counters::FIRST
         };
         let latest = Latest { facts, writes: 9, trail: trail.clone(), ..Latest::default() };
         let (key, replaced) = (Bytes::from("a"), Footprint::default());

@@ -3,34 +3,44 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Included, Unbounded};
 
+use config::TxnLimits;
 use etcd_proto::range_request::{SortOrder, SortTarget};
 use etcd_proto::request_op::Request as Operation;
 use etcd_proto::{PutRequest, RangeRequest, RequestOp, TxnRequest};
 use prost::Message;
 
+use crate::request::leaves;
 use crate::{Rejection, Request};
 
-pub const WRITE_BYTES_MAX: usize = 1536 << 10;
-const OPERATIONS_MAX: usize = 128;
+/// Of one put or delete. Chunks, pages and steps of a load count on this.
+pub const WRITE_BYTES_MAX: usize = TxnLimits::ETCD.bytes;
 const GUARD_BYTES_MAX: usize = 4 << 10;
 
 impl Request {
     /// Of several faults, this names the one that etcd would.
-    pub fn validate(&self) -> Result<(), Rejection> {
+    pub fn validate(&self, limits: impl FnOnce() -> TxnLimits) -> Result<(), Rejection> {
         let bytes = match self {
             Self::Range(range) => return check_range(range),
             Self::Compact(_) => return Ok(()),
             Self::Put(put) => check_put(put).map(|()| put.encoded_len())?,
             Self::DeleteRange(delete) => check_key(&delete.key).map(|()| delete.encoded_len())?,
             Self::Txn(txn) => {
-                check_txn(txn, OPERATIONS_MAX)?;
+                let limits = limits();
+                check_txn(txn, limits.operations)?;
                 Footprint::of(&txn.success)?;
                 Footprint::of(&txn.failure)?;
-                guarded_put(txn).map_or_else(|| txn.encoded_len(), Message::encoded_len)
+                let whole =
+                    guarded_put(txn).map_or_else(|| txn.encoded_len(), Message::encoded_len);
+                require(whole <= limits.bytes || self.is_read_only(), Rejection::RequestTooLarge)?;
+                leaves(txn).map(put_bytes).max().unwrap_or(0)
             }
         };
-        require(bytes <= WRITE_BYTES_MAX || self.is_read_only(), Rejection::RequestTooLarge)
+        require(bytes <= WRITE_BYTES_MAX, Rejection::RequestTooLarge)
     }
+}
+
+fn put_bytes(leaf: &Operation) -> usize {
+    if let Operation::RequestPut(put) = leaf { put.encoded_len() } else { 0 }
 }
 
 /// One put behind one short comparison counts as the put alone. Otherwise a record at the limit could
@@ -151,7 +161,8 @@ mod tests {
             let put = Operation::RequestPut(PutRequest { key, value, ..Default::default() });
             let compare = vec![Compare { key: vec![1; guard_bytes].into(), ..Default::default() }];
             let success = vec![RequestOp { request: Some(put) }];
-            Request::Txn(TxnRequest { compare, success, failure: Vec::new() }).validate()
+            Request::Txn(TxnRequest { compare, success, failure: Vec::new() })
+                .validate(|| TxnLimits::ETCD)
         };
         // The key, two tags and two lengths.
         let largest = WRITE_BYTES_MAX - 7;

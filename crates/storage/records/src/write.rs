@@ -16,17 +16,17 @@ use crate::sealing::SealedFrom;
 use crate::txn::Action;
 use crate::{Failure, Rejection};
 
-/// A write's changes must fit in one slot. The transaction bounds its work.
-const WRITTEN_BYTES_MAX: usize = 32 << 20;
+/// A write's changes must fit in one slot, with its request id. The transaction bounds its work.
+const WRITTEN_BYTES_MAX: usize = store::COMMAND_BYTES_MAX - (1 << 20);
 
 /// Finding a record takes up to this much where deleted rows lie around it. A delete is excused
 /// that, or it could not take as many records from such a range as from any other.
 const FINDING_WORK_MAX: u64 = 8 * KEY_WORK;
 
 pub struct Writing<'a> {
-    tx: &'a mut Transaction,
+    pub tx: &'a mut Transaction,
     before: Counters,
-    counters: Counters,
+    pub counters: Counters,
     /// For the next change.
     stamp: Stamp,
     budget: Budget,
@@ -106,7 +106,11 @@ impl<'a> Writing<'a> {
     }
 
     /// Returns an encoded [`DeleteRangeResponse`].
-    pub fn delete_range(&mut self, delete: &DeleteRangeRequest) -> Result<Bytes, Failure> {
+    pub fn delete_range(
+        &mut self,
+        delete: &DeleteRangeRequest,
+        keys_max: usize,
+    ) -> Result<Bytes, Failure> {
         let mut doomed = Vec::new();
         let mut key_bytes = 0;
         let meter = self.tx.meter();
@@ -116,7 +120,9 @@ impl<'a> Writing<'a> {
             let Some(record) = latest.record() else { continue };
             // Each key is written twice. Giving up now spares the work of finding that out.
             key_bytes += key.len();
-            if 2 * key_bytes + doomed.len() * VERSION_BYTES > WRITTEN_BYTES_MAX {
+            if 2 * key_bytes + doomed.len() * VERSION_BYTES > WRITTEN_BYTES_MAX
+                || doomed.len() == keys_max
+            {
                 return Err(Rejection::TooManyKeys.into());
             }
             doomed.push((key, latest, record));
@@ -131,9 +137,14 @@ impl<'a> Writing<'a> {
         let returned = returned.map(|(key, _, record)| (key.clone(), *record));
         let response = self.reading().with_previous(&response, returned)?;
         for (key, latest, _) in doomed {
-            self.add_version(key, latest, None, Bytes::new().into())?;
+            self.delete(key, latest)?;
         }
         Ok(response)
+    }
+
+    /// `latest` must be of a record that exists.
+    pub fn delete(&mut self, key: Bytes, latest: Latest) -> Result<(), Failure> {
+        self.add_version(key, latest, None, Bytes::new().into())
     }
 
     pub fn txn(&mut self, txn: &TxnRequest) -> Result<TxnResponse, Failure> {
@@ -150,7 +161,9 @@ impl<'a> Writing<'a> {
         let response = plan.run(&mut |action| match action {
             Action::Range(range) => self.range(range).map(Response::Range),
             Action::Put(put) => self.put(put).map(Response::Put),
-            Action::DeleteRange(delete) => self.delete_range(delete).map(Response::DeleteRange),
+            Action::DeleteRange(delete) => {
+                self.delete_range(delete, usize::MAX).map(Response::DeleteRange)
+            }
         })?;
         Ok(TxnResponse { header: header(self.counters.revision), ..response })
     }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use config::Cluster;
+use config::{Cluster, TxnLimits};
 use etcd_proto::compare::{CompareTarget, TargetUnion};
 use etcd_proto::request_op::Request;
 use etcd_proto::{Compare, DeleteRangeRequest, PutRequest, RequestOp, TxnRequest};
@@ -19,8 +19,6 @@ use transfer::{KeyValue, Source, one_by_one};
 use crate::Plan;
 use crate::selection::fingerprint;
 
-/// etcd's limit.
-const OPERATIONS_MAX: usize = 128;
 /// More than a transaction needs for each edit, besides its value and twice its key.
 const EDIT_BYTES: usize = 64;
 const TRANSACTIONS_AT_ONCE: usize = 8;
@@ -30,6 +28,7 @@ pub struct Reversal {
     prefix: Bytes,
     cluster: Source,
     shard_map: ShardMap,
+    limits: TxnLimits,
     /// Each key with its present revision, or 0 if it is absent.
     to_put: HashMap<Bytes, i64>,
     to_delete: Vec<(Bytes, i64)>,
@@ -46,6 +45,7 @@ struct Edit {
 impl Reversal {
     /// Changes nothing. It reads all that it will need of the backup, so damage shows here.
     pub async fn prepare(plan: Plan, cluster: &Cluster, prefix: Bytes) -> Result<Self> {
+        let limits = cluster.tuning.txn_limits();
         let (shard_map, cluster) = (ShardMap::load(cluster)?, Source::of_cluster(cluster)?);
         // A slice would keep its whole pack or response in memory.
         let summary = |it: KeyValue| {
@@ -63,7 +63,7 @@ impl Reversal {
             }
         }
         let to_delete = present.into_iter().map(|(key, (_, revision))| (key, revision)).collect();
-        Ok(Self { plan, prefix, cluster, shard_map, to_put, to_delete, unchanged })
+        Ok(Self { plan, prefix, cluster, shard_map, limits, to_put, to_delete, unchanged })
     }
 
     /// How many records it brings back, overwrites and deletes.
@@ -90,16 +90,17 @@ impl Reversal {
         mut edits: impl Stream<Item = Result<Edit>> + Unpin,
     ) -> impl Stream<Item = Result<Vec<Edit>>> {
         async_stream::try_stream! {
-            let mut groups = BTreeMap::<_, Vec<Edit>>::new();
+            let mut groups = BTreeMap::<_, (Vec<Edit>, usize)>::new();
             while let Some(edit) = edits.try_next().await? {
-                let group = groups.entry(self.shard_map.shard_of(&edit.key)).or_default();
-                let bytes = group.iter().chain([&edit]).map(Edit::bytes).sum::<usize>();
-                if group.len() == OPERATIONS_MAX || bytes > records::WRITE_BYTES_MAX && !group.is_empty() {
+                let (group, bytes) = groups.entry(self.shard_map.shard_of(&edit.key)).or_default();
+                *bytes += edit.bytes();
+                if group.len() == self.limits.operations || *bytes > self.limits.bytes && !group.is_empty() {
+                    *bytes = edit.bytes();
                     yield std::mem::take(group);
                 }
                 group.push(edit);
             }
-            for group in groups.into_values() {
+            for (group, _) in groups.into_values() {
                 yield group;
             }
         }

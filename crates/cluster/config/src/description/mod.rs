@@ -19,6 +19,8 @@ use crate::lines::{Finding, line_at};
 use crate::{Cluster, Error, Spelling, Violation, units};
 
 pub const EXAMPLE_DESCRIPTION: &str = include_str!("example.toml");
+/// Lines of `[tuning]`.
+pub(crate) const LIMITS: &str = include_str!("limits.toml");
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -120,7 +122,7 @@ pub fn lay_out(path: &Path, id: ClusterId) -> Result<String, Error> {
         Some(count) => crate::with_shards(&written.text, count.get()).map_err(malformed)?,
         None => written.text.clone(),
     };
-    let text = text + include_str!("tail.toml");
+    let text = text + include_str!("tail.toml") + LIMITS;
     match Cluster::parse(&text, path) {
         Err(Error::Refused { path, mut findings }) => {
             findings.iter_mut().for_each(|it| it.lines = written.origins(&it.lines, &source));

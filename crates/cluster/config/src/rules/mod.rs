@@ -10,7 +10,7 @@ use itertools::Itertools;
 use paxos::{AcceptorId, Quorums};
 
 use crate::layout::{Layout, QuorumSizes};
-use crate::{Node, Role, Spelling, Zone};
+use crate::{Node, Role, Spelling, TxnLimits, Zone};
 pub use violation::Violation;
 
 /// As many as a `KeeperId` can tell apart.
@@ -48,6 +48,7 @@ fn violations(layout: &Layout, quorums: Quorums, spelling: Spelling) -> Vec<Viol
     keepers_are_trusted_and_enough(layout, quorums, &mut found);
     machines_are_apart(layout, spelling, &mut found);
     clients_are_distinct_and_one_administers(layout, &mut found);
+    transactions_fit_in_a_slot(layout, &mut found);
     tables::shards_are_complete(layout, quorums, &mut found);
     found
 }
@@ -192,6 +193,13 @@ fn clients_are_distinct_and_one_administers(layout: &Layout, found: &mut Vec<Vio
     }
     if !layout.clients.iter().any(|client| client.admin) {
         found.push(Violation::NoAdministrator);
+    }
+}
+
+fn transactions_fit_in_a_slot(layout: &Layout, found: &mut Vec<Violation>) {
+    let TxnLimits { operations, bytes } = layout.tuning.txn_limits();
+    if operations > TxnLimits::MAX.operations || bytes > TxnLimits::MAX.bytes {
+        found.push(Violation::TxnLimits);
     }
 }
 

@@ -3,8 +3,8 @@
 use paxos::{AcceptorId, QuorumError, ShardId};
 
 use super::{KEEPERS_MAX, SHARDS_MAX};
-use crate::Role;
 use crate::clients::Pattern;
+use crate::{Role, TxnLimits};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Violation {
@@ -65,6 +65,11 @@ pub enum Violation {
          several; add `company = \"...\"`"
     )]
     NoCompany(String),
+    #[error(
+        "a transaction must fit in one slot; set `txn_operations_max` to {} at most, and \
+         `txn_bytes_max` to \"{}MiB\" at most", TxnLimits::MAX.operations, TxnLimits::MAX.bytes >> 20
+    )]
+    TxnLimits,
     #[error("too many shards: {0}; use at most {SHARDS_MAX}")]
     TooManyShards(usize),
     #[error("shard {shard} {problem}")]

@@ -3,6 +3,10 @@
 //! A stub has the record's revision and a hash of its key. A repeated answer reads the record from
 //! the history. So no key or value is stored twice, or stays readable after its history has gone.
 
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use etcd_proto::response_op::Response;
 use etcd_proto::{DeleteRangeResponse, KeyValue, PutResponse, ResponseHeader, TxnResponse};
@@ -16,8 +20,12 @@ use crate::response::key_value;
 use crate::rows::{Counters, Latest, Record, Stamp, Version, inconsistent};
 use crate::{Failure, Rejection};
 
-/// Some 1,400 puts, or 800 stubs.
+/// Any number of puts and deletes, or some 1,400 stubs.
 const KEPT_BYTES_MAX: usize = 16 << 10;
+/// An answer of these sizes is compressed. A large transaction's says the same thousands of times.
+const DEFLATED_BYTES: RangeInclusive<usize> = 1024..=256 << 10;
+/// Opens a compressed answer, as no verdict does.
+const DEFLATED: u8 = b'z';
 /// A longer reply is not searched for its records.
 const REPLY_BYTES_MAX: usize = 4 << 20;
 
@@ -35,6 +43,9 @@ struct Opening {
     #[prost(message, optional, tag = "1")]
     header: Option<ResponseHeader>,
 }
+
+/// By revision and by the hash of the key, so that each revision is scanned once.
+type Changes = HashMap<i64, HashMap<[u8; 8], (Stamp, Bytes)>>;
 
 type Visit<'a> = &'a mut dyn FnMut(&mut KeyValue) -> Result<(), Failure>;
 
@@ -59,6 +70,7 @@ pub fn to_keep(id: &RequestId, reply: &Bytes) -> Option<Bytes> {
         })
         .ok(),
     };
+    let kept = kept.map(deflate);
     Some(kept.filter(|it| it.len() <= KEPT_BYTES_MAX).unwrap_or_else(|| summary(id, response)))
 }
 
@@ -69,6 +81,7 @@ pub fn repeat(
     response_bytes: usize,
     tx: &Transaction,
 ) -> Result<Bytes, Failure> {
+    let kept = inflate(kept)?;
     let response = match decode_reply(kept.clone()).ok_or_else(inconsistent)? {
         Ok(response) if id.returns_records => response,
         _ => return Ok(kept),
@@ -76,8 +89,10 @@ pub fn repeat(
     let mut budget = Budget { keys: usize::MAX, response_bytes };
     let counters = Counters::load(tx)?;
     let mut reading = Reading { view: tx, counters, budget: &mut budget, sort_bytes: 0 };
+    let mut changes = Changes::new();
     let restored = rewrite(id, response.clone(), &mut |stub| {
-        let (key, record) = find(id, stub, counters, tx)?.ok_or(Rejection::Compacted)?;
+        let (key, record) =
+            find(id, stub, counters, &mut changes, tx)?.ok_or(Rejection::Compacted)?;
         *stub = match stub.version {
             0 => key_value(key, &record, Bytes::new()),
             _ => reading.fetch(key, &record)?,
@@ -92,26 +107,43 @@ pub fn repeat(
     }
 }
 
+fn deflate(answer: Bytes) -> Bytes {
+    if !DEFLATED_BYTES.contains(&answer.len()) {
+        return answer;
+    }
+    [&[DEFLATED][..], &miniz_oxide::deflate::compress_to_vec(&answer, 1)].concat().into()
+}
+
+fn inflate(kept: Bytes) -> Result<Bytes, store::Error> {
+    let Some(deflated) = kept.strip_prefix(&[DEFLATED]) else { return Ok(kept) };
+    let answer =
+        miniz_oxide::inflate::decompress_to_vec_with_limit(deflated, *DEFLATED_BYTES.end());
+    answer.map(Bytes::from).map_err(|_| inconsistent())
+}
+
 /// None unless a range at some revision would still return it.
 fn find(
     id: &RequestId,
     stub: &KeyValue,
     counters: Counters,
+    changes: &mut Changes,
     tx: &Transaction,
 ) -> Result<Option<(Bytes, Record)>, Failure> {
     let revision = stub.mod_revision;
-    for found in Version::scan(tx, Stamp { revision, change: 0 }) {
-        let (stamp, _, Version { key, .. }) = found?;
-        if stamp.revision != revision {
-            break;
-        }
-        if id.hash(&key) == *stub.key {
-            let latest = Latest::load(tx, &key)?.unwrap_or_default();
-            let record = latest.record_at(tx, revision.max(counters.compacted))?;
-            return Ok(record.filter(|it| it.stamp == stamp).map(|record| (key, record)));
+    if let Entry::Vacant(place) = changes.entry(revision) {
+        let by_hash = place.insert(HashMap::new());
+        for found in Version::scan(tx, Stamp { revision, change: 0 }) {
+            let (stamp, _, Version { key, .. }) = found?;
+            if stamp.revision != revision {
+                break;
+            }
+            by_hash.entry(id.hash(&key)).or_insert((stamp, key));
         }
     }
-    Ok(None)
+    let Some((stamp, key)) = changes[&revision].get(&stub.key[..]) else { return Ok(None) };
+    let latest = Latest::load(tx, key)?.unwrap_or_default();
+    let record = latest.record_at(tx, revision.max(counters.compacted))?;
+    Ok(record.filter(|it| it.stamp == *stamp).map(|record| (key.clone(), record)))
 }
 
 fn summary(id: &RequestId, response: Bytes) -> Bytes {

@@ -204,6 +204,23 @@ fn an_answer_shows_no_record_that_a_range_could_not() {
 }
 
 #[test]
+fn the_largest_transaction_gets_its_first_answer_again() {
+    let mut rig = Rig::new(FOREVER);
+    rig.write(txn((0..10_000).step_by(2).map(|key| put(key, "old")))).unwrap();
+    let mut dice = StdRng::seed_from_u64(0);
+    let bundle = txn((0..10_000).map(|key| match dice.random_range(0..10) {
+        0 => put_returning(&key.to_string(), "new"),
+        1..5 => delete(key, ""),
+        _ => put(key, "new"),
+    }));
+    let first = rig.send(with_id("bundle", &bundle));
+    assert!(first.is_ok());
+    rig.begin_term(FOREVER);
+    assert!(rig.send(with_id("bundle", &bundle)) == first);
+    assert_eq!(rig.revision(), 3);
+}
+
+#[test]
 fn an_answer_that_is_too_large_to_keep_is_given_once_and_then_summed_up() {
     let mut rig = Rig::new(FOREVER);
     rig.write_all((0..2000).map(|key| put(format!("a{key}"), "1")));

@@ -183,13 +183,13 @@ fn records_bytes(response: &Bytes) -> usize {
 #[test]
 fn an_enormous_command_changes_nothing() {
     let mut rig = Rig::new(FOREVER);
-    rig.write_all((0..33).map(|n| put(n, vec![0; 1 << 20])));
-    rig.write_all((0..600).map(|n| put(format!("long{n:030000}"), "")));
+    rig.write_all((0..40).map(|n| put(n, vec![0; 1 << 20])));
+    rig.write_all((0..700).map(|n| put(format!("long{n:030000}"), "")));
     let before = (rig.revision(), rig.rows());
 
     let rewrite =
         |n| Request::Put(PutRequest { key: bytes(n), ignore_value: true, ..Default::default() });
-    assert_eq!(rig.write(txn((0..33).map(rewrite))), Err(Rejection::TooManyKeys));
+    assert_eq!(rig.write(txn((0..40).map(rewrite))), Err(Rejection::TooManyKeys));
     assert_eq!(rig.write(txn([put("a", ""), delete("l", "m")])), Err(Rejection::TooManyKeys));
     let read_all = txn([put("a", ""), Request::Range(everything())]);
     assert_eq!(rig.write(read_all), Err(Rejection::ResponseTooLarge));

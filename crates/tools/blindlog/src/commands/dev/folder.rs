@@ -102,6 +102,9 @@ fn resume(args: &Args, path: PathBuf) -> Result<Cluster> {
     if args.site_key && cluster.site_key_check.is_none() {
         bail!("--site-key: this cluster has none; resume it, and run `blindlog site-key add`");
     }
+    if args.as_init && cluster.tuning.txn_limits() == config::TxnLimits::ETCD {
+        bail!("--as-init: this cluster was made without it; {ADVICE}");
+    }
     // Otherwise only the keepers' logs would say what is wrong.
     keeper_server::site_key::check_expected(&membership::View::new(cluster.clone()), &[])?;
     keeper_server::signing_key::load(&cluster)?;
@@ -143,7 +146,8 @@ fn switch_wan(args: &Args, cluster: Cluster) -> Result<Cluster> {
 fn template(args: &Args, id: ClusterId) -> String {
     let base_port = args.base_port.unwrap_or(DEFAULT_BASE_PORT);
     let sharing = args.sharing.unwrap_or(Sharing::Ssms);
-    DevCluster { id, base_port, sharing, wan: args.wan.is_some() }.to_toml()
+    let cluster = DevCluster { id, base_port, sharing, wan: args.wan.is_some() };
+    if args.as_init { cluster.to_toml_as_init() } else { cluster.to_toml() }
 }
 
 fn check_ports(cluster: &Cluster, advice: &str) -> Result<()> {

@@ -44,6 +44,11 @@ pub struct Args {
     /// How many logs a new cluster has. A key's partition is the key up to its last "/" [default: 1]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=SHARDS_MAX))]
     shards: Option<u16>,
+    // Gains a true rehearsal of production. Off because scripts rely on etcd's limits under `dev`.
+    // Turn it on to develop an application. See journal/whole-bundles.md.
+    /// Give a new cluster the limits that `init` writes: transactions of 10,000 operations and 32 MiB
+    #[arg(long)]
+    as_init: bool,
     // Gains what `init --site-key` does, at a cost in time that was not measured. Off because
     // losing the key loses the records. Turn it on to rehearse a cluster that has one. See
     // journal/site-key.md.

@@ -1,0 +1,117 @@
+//! A [`Deletion`] is a lone DeleteRange with too many keys for one slot.
+//!
+//! Its command only stores the range and counts the records. Housekeeping then deletes a piece with
+//! each batch, at a revision of its own, whoever leads. Until the last piece, every request that
+//! touches the range is told to wait. So no present state shows a part of it, and other keys go on.
+
+use bytes::Bytes;
+use etcd_proto::{DeleteRangeRequest, DeleteRangeResponse};
+use prost::Message;
+use serde::{Deserialize, Serialize};
+use store::{Error, Transaction, View};
+
+use crate::counts::Counter;
+use crate::rows::{self, Counters, KEY_BYTES_MAX, Latest, inconsistent, open_end};
+use crate::write::Writing;
+use crate::{Failure, Rejection, Request, Span, rejection};
+
+const ROW: &[u8] = b"d";
+
+/// Up to so many are deleted at one revision, unless their keys are long.
+pub(crate) const KEYS_AT_ONCE: usize = 250_000;
+
+/// A piece takes about 2 ms, and fits on a nearly full disk as one record's delete does.
+const PIECE_KEYS: usize = 1024;
+const PIECE_KEY_BYTES: usize = KEY_BYTES_MAX;
+
+#[derive(Serialize, Deserialize)]
+struct Deletion {
+    /// The last revision before it began.
+    revision: i64,
+    start: Bytes,
+    /// As in etcd, a zero byte stands for no end.
+    end: Bytes,
+    /// The keys before this one are deleted.
+    next: Bytes,
+}
+
+/// Whether this is the response to a DeleteRange that is still under way. It lacks its header.
+pub fn is_unfinished_delete(response: &[u8]) -> bool {
+    response.len() <= DeleteRangeResponse { deleted: -1, ..Default::default() }.encoded_len()
+        && DeleteRangeResponse::decode(response).is_ok_and(|it| it.header.is_none())
+}
+
+pub(crate) fn begin(delete: &DeleteRangeRequest, tx: &mut Transaction) -> Result<Bytes, Failure> {
+    let counters = Counters::load(tx)?;
+    if counters.is_deleting {
+        return Err(Rejection::Deleting.into());
+    }
+    // A bound that is longer than any key stays between the same two keys.
+    let [start, end] =
+        [&delete.key, &delete.range_end].map(|it| it.slice(..it.len().min(KEY_BYTES_MAX + 1)));
+    let counter = Counter::new(tx, &counters, counters.revision);
+    let deleted = counter.count(start.clone(), open_end(&end))?;
+    Deletion { revision: counters.revision, next: start.clone(), start, end }.save(tx);
+    Counters { is_deleting: true, ..counters }.save(tx);
+    Ok(rejection::accept(&DeleteRangeResponse { deleted, ..Default::default() }))
+}
+
+/// Deletes the next piece.
+pub(crate) fn advance(writing: &mut Writing) -> Result<(), Failure> {
+    let deletion = Deletion::load(writing.tx)?;
+    let (mut piece, mut key_bytes, mut next) = (Vec::new(), 0, None);
+    for found in Latest::between(writing.tx, &deletion.next, open_end(&deletion.end)) {
+        let (key, latest) = found?;
+        key_bytes += key.len();
+        if piece.len() == PIECE_KEYS || key_bytes > PIECE_KEY_BYTES {
+            next = Some(key);
+            break;
+        }
+        piece.push((key, latest));
+    }
+    for (key, latest) in piece.into_iter().filter(|(_, latest)| latest.facts.is_some()) {
+        writing.delete(key, latest)?;
+    }
+    writing.counters.is_deleting = next.is_some();
+    match next {
+        Some(next) => Deletion { next, ..deletion }.save(writing.tx),
+        None => writing.tx.delete(ROW),
+    }
+    Ok(())
+}
+
+impl Deletion {
+    fn load(view: &impl View) -> Result<Self, Error> {
+        rows::decode(&view.get(ROW)?.ok_or_else(inconsistent)?)
+    }
+
+    fn save(&self, tx: &mut Transaction) {
+        tx.put(ROW, &rows::encode(self), Bytes::new());
+    }
+
+    fn touches(&self, span: &Span) -> bool {
+        let reaches_start = match span.end {
+            [] => *span.key >= self.start,
+            end => open_end(end).is_none_or(|end| end > &self.start[..]),
+        };
+        reaches_start && open_end(&self.end).is_none_or(|end| &span.key[..] < end)
+    }
+}
+
+impl Request {
+    pub(crate) fn check_deletion(
+        &self,
+        view: &impl View,
+        counters: &Counters,
+    ) -> Result<(), Failure> {
+        if counters.is_deleting {
+            let deletion = Deletion::load(view)?;
+            let is_past =
+                matches!(self, Self::Range(it) if (1..=deletion.revision).contains(&it.revision));
+            if !is_past && self.spans().iter().any(|span| deletion.touches(span)) {
+                return Err(Rejection::Deleting.into());
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,39 @@
+//! A DeleteRange that is too large for one slot. Long keys make one of few records.
+
+use etcd_proto::{DeleteRangeResponse, RangeRequest, RangeResponse};
+use prost::Message;
+use records::{Rejection, Request};
+
+use crate::rig::*;
+
+fn key(number: usize) -> String {
+    format!("long{number:030000}")
+}
+
+#[test]
+fn no_part_of_a_large_delete_shows_and_any_leader_finishes_it() {
+    let mut rig = Rig::new(FOREVER);
+    rig.write_all((0..700).map(key).chain(["k", "m"].map(String::from)).map(|it| put(it, "1")));
+    let before = rig.revision();
+    let response = rig.write(delete("l", "m")).unwrap();
+    assert!(records::is_unfinished_delete(&response));
+    assert_eq!(DeleteRangeResponse::decode(response).unwrap().deleted, 700);
+
+    let all = Request::Range(RangeRequest { count_only: true, ..everything() });
+    assert_eq!(rig.read(&all, UNLIMITED), Err(Rejection::Deleting));
+    assert_eq!(rig.value_at(&key(699), 0), Err(Rejection::Deleting));
+    assert_eq!(rig.write(put("lz", "would be lost")), Err(Rejection::Deleting));
+    assert_eq!(rig.write(txn([put("a", ""), delete("k", "la")])), Err(Rejection::Deleting));
+    assert_eq!(rig.value_at(&key(0), before), Ok(Some(bytes(1))));
+    assert!(!records::is_unfinished_delete(&rig.write(delete("a", "k")).unwrap()));
+    rig.write_all([put("k", "2"), put("m", "2")]);
+
+    rig.execute(Vec::new());
+    rig.begin_term(FOREVER);
+    rig.settle();
+    assert_eq!(RangeResponse::decode(rig.read(&all, UNLIMITED).unwrap()).unwrap().count, 2);
+    rig.write(put("lz", "new")).unwrap();
+    rig.write_all([delete("a", "z"), compact(rig.revision() + 1)]);
+    rig.settle();
+    assert_eq!(rig.rows(), 1);
+}

@@ -1,0 +1,37 @@
+# A bundle is one transaction, and any prefix can be deleted
+
+## The problem
+
+Of 615 synthetic FHIR patients, 550 have more than etcd's 128 operations. An application had to split them, and a crash left half a patient.
+A delete of more than about 200,000 keys was refused.
+
+## The limits
+
+`txn_operations_max` and `txn_bytes_max` are read from the committed configuration for each transaction, and never for a lone put.
+Unset, they are etcd's, so an upgraded cluster and `dev` answer as before. The highest are what one slot holds: a command may write 40 MiB.
+
+One record stays at 1.5 MiB. Chunks of a stream, fragments of a watch and steps of a load all count on that, and most clients take no message over 4 MiB.
+
+What broke at that size:
+
+| | fix |
+|---|---|
+| A connection has 8 MiB for large messages, so a larger one would have waited for ever | It takes all 8, and the rest from a pool of 256 MiB for each client |
+| Sealing 32 MiB on a thread that other connections need | Messages over 2 MiB go to the thread for large calls, as those with many operations did |
+| 32 MiB can hold 16 million operations, which take 3 GB decoded | They are counted first, and refused past a million |
+| A request id kept 16 KiB of answer, or 1,400 puts | Answers over 1 KiB are deflated. Run lengths would have needed no library, but fail when puts and deletes alternate. |
+| A repeated answer scanned a revision once for each record in it: a thousand records of one bundle took five million steps | Each revision is scanned once |
+
+The check for duplicate keys, the order of the write set and the pages of a watch were linear already.
+
+## Large deletes
+
+| option | why not |
+|---|---|
+| One slot, as etcd does it in one step | A slot holds 40 MiB, and every other write would wait for seconds. |
+| A tombstone for the range, at one revision | Every reader of a key, the counts, the sweep and each watch would have to know of it, and one revision's events would pass what a watch can send. |
+| The keeper sends one piece after another | A keeper's death leaves half a prefix, and readers see it shrink. |
+| **Store the range, delete it in housekeeping, and hold back requests that touch it** | Chosen. It differs from etcd only in taking many revisions. |
+
+Only the last was built. Ordinary requests pay nothing, since the flag lies in the row of counters that each reads anyway. The count in the answer comes from
+the buckets at the start, and is exact because nothing else can change the range.

@@ -43,6 +43,8 @@ pub(crate) struct Log {
     compaction: Option<Box<Compaction>>,
     ticked_at: Duration,
     written_at: Duration,
+    /// The entries below this have gathered once. A write may take only a part of them.
+    gathered: Slot,
     /// Someone waits for the entries below this to be synced.
     awaited: Slot,
     applied: Slot,
@@ -78,6 +80,7 @@ impl Log {
             flusher: Some(flusher),
             ticked_at: now,
             written_at: now,
+            gathered: Slot(0),
             awaited: Slot(0),
             applied: committed.end(),
             applied_at: now,
@@ -193,7 +196,7 @@ impl Log {
     pub fn truncate(&mut self, from: Slot) {
         assert!(from >= self.committed.end(), "slot {from} is committed");
         self.appender.truncate(from);
-        self.awaited = self.awaited.min(from);
+        (self.awaited, self.gathered) = (self.awaited.min(from), self.gathered.min(from));
         let dropped = self.tail.drain((from.min(self.end()) - self.applied) as usize..);
         self.tail_bytes -= dropped.map(|entry| weight(&entry)).sum::<usize>();
     }
@@ -305,7 +308,8 @@ impl Log {
         }
         let is_awaited = self.awaited > self.synced();
         let mut has_gathered = || {
-            self.reader.usage().unwritten_bytes >= FLUSHER_GATHERING_BYTES
+            self.gathered > self.synced()
+                || self.reader.usage().unwritten_bytes >= FLUSHER_GATHERING_BYTES
                 || out.is_due(self.written_at + FLUSHER_GATHERING, now)
         };
         let is_trimmed = || self.maintainer.as_ref().is_some_and(|it| !it.can_free_space());
@@ -313,6 +317,9 @@ impl Log {
             && let Some(mut flusher) = self.flusher.take()
         {
             self.written_at = now;
+            if self.gathered <= self.synced() {
+                self.gathered = self.end();
+            }
             out.run(Lane::Flusher, move || {
                 flusher.work()?;
                 Ok(Finished::Log(LogResult::Written(flusher)))

@@ -36,6 +36,9 @@ pub struct Status {
     pub pass: Option<store::PassProgress>,
     /// Nothing that lives was dealt before this slot.
     pub dealt_from: Slot,
+    /// See [`store::Reader::purged_below`].
+    #[serde(default)]
+    pub purged_below: Slot,
     /// Slots proposed or recovered here, and not yet committed.
     pub in_flight: u64,
     pub lag: Lag,

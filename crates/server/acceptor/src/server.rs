@@ -380,6 +380,7 @@ impl Server {
             },
             start: span.start,
             end: span.end,
+            purged_below: self.share_reader.purged_below(),
             promised: rules.hard_state().promised().number,
             damaged_slots: self.share_reader.damaged_slots(),
             disk_bytes: self.share_reader.bytes_on_disk(),

@@ -210,6 +210,10 @@ impl ShareReader {
         damage.into_iter().collect()
     }
 
+    pub fn purged_below(&self) -> Slot {
+        Slot(self.log.purged_below())
+    }
+
     pub fn bytes_on_disk(&self) -> u64 {
         self.log.bytes_on_disk() + self.fragments.bytes_on_disk()
     }

@@ -10,6 +10,9 @@ pub struct Status {
     pub retired: bool,
     pub start: Slot,
     pub end: Slot,
+    /// No file holds a share from below this slot.
+    #[serde(default)]
+    pub purged_below: Slot,
     /// The number of the highest ballot promised.
     pub promised: u64,
     pub damaged_slots: u64,

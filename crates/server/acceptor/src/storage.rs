@@ -178,6 +178,11 @@ impl Storage {
         self.hard_state_file.scrub(&*self.disk)
     }
 
+    /// Brings [`ShareReader::purged_below`] up to date.
+    pub fn take_stock(&self) {
+        self.log.reclaimer().take_stock();
+    }
+
     /// See [`Log::purge`].
     pub fn purge(&mut self) -> Result<bool> {
         Ok(self.log.purge()?)

@@ -118,6 +118,7 @@ pub fn write(
             storage.purge()?;
             purge_at = now + TICK;
         }
+        storage.take_stock();
         if now >= scrub_at {
             storage.scrub_hard_state()?;
             scrub_at = now + HARD_STATE_SCRUB_INTERVAL;

@@ -64,6 +64,8 @@ enum Question {
     Alarm,
     Status,
     Load,
+    Erase,
+    Erasures,
 }
 
 impl Connection {
@@ -261,7 +263,22 @@ impl Connection {
                 let alarms = api.alarm(decode(message)?, quota).await;
                 api.gate.check_again(caller, Need::Admission).and(alarms)
             }
-            Question::Load => api.load(decode(message)?, caller, quota).await,
+            Question::Load => {
+                let request: etcd_proto::LoadRequest = decode(message)?;
+                api.administer(request.shard, caller, quota).await?.load(request).await
+            }
+            Question::Erase => {
+                let request: etcd_proto::EraseRequest = decode(message)?;
+                let shard = api.administer(request.shard, caller, quota).await?;
+                shard.execute(|to| records::erase_command(&request, to)).await
+            }
+            Question::Erasures => {
+                let request: etcd_proto::ErasuresRequest = decode(message)?;
+                api.administer(request.shard, caller, quota)
+                    .await?
+                    .list_erasures(request.from)
+                    .await
+            }
             Question::Status => {
                 api.gate.check(caller, Need::Administration).await?;
                 let status = api.status(quota).await;
@@ -303,6 +320,8 @@ impl Method {
             "Cluster/MemberList" => Self::Cluster(Question::MemberList),
             "Maintenance/Alarm" => Self::Cluster(Question::Alarm),
             "Maintenance/Status" => Self::Cluster(Question::Status),
+            "Eraser/Erase" => Self::Cluster(Question::Erase),
+            "Eraser/List" => Self::Cluster(Question::Erasures),
             "Loader/Load" => Self::Cluster(Question::Load),
             _ => return Err(errors::unsupported(path)),
         })

@@ -5,6 +5,7 @@
 //! A write is never answered with DEADLINE_EXCEEDED or CANCELLED, which would make a stock client
 //! send it again.
 
+mod administration;
 mod admission;
 mod answer;
 mod arrivals;

@@ -13,6 +13,7 @@ mod choice;
 mod chunk;
 mod clock;
 mod counts;
+mod erasure;
 mod history;
 mod ids;
 mod load;
@@ -47,6 +48,7 @@ pub use branch::{
 };
 pub use chunk::{Chunk, last_chunk, read_chunk, read_loaded};
 pub use counts::derive;
+pub use erasure::{ERASED_PREFIX_BYTES_MAX, erase_command, list_erasures, prefix_end};
 pub use history::History;
 pub use ids::{ID_BYTES_MAX, IdLimits, RequestId};
 pub use load::{LOAD_ROWS_MAX, load_command};
@@ -154,6 +156,9 @@ impl Records {
         if command.first() == Some(&backup_note::BACKUP) {
             return backup_note::execute(command, tx);
         }
+        if command.first() == Some(&erasure::ERASE) {
+            return erasure::execute(command, tx);
+        }
         if command.first() == Some(&load::LOAD) {
             return self.load(command, tx);
         }
@@ -223,7 +228,7 @@ impl StateMachine for Records {
         }
         // A transaction tends to compare the very key that it then writes.
         keys.dedup();
-        tx.prefetch(&[rows::COUNTERS, rows::CLOCK])?;
+        tx.prefetch(&[rows::COUNTERS, rows::CLOCK, erasure::QUEUE])?;
         Latest::prefetch(tx, keys.iter())?;
         self.upcoming.read_ahead(tx)
     }
@@ -236,7 +241,8 @@ impl StateMachine for Records {
         let piece = self.pace.next_piece(self.history_bytes(tx)?, retention);
         piece.map_or(Ok(()), |piece| {
             sweep::sweep(tx, retention, date_seconds, piece, &self.upcoming)
-        })
+        })?;
+        erasure::housekeep(tx, retention.age)
     }
 
     fn follow(&self, committed: &store::Snapshot) -> Result<(), store::Error> {

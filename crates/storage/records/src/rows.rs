@@ -4,6 +4,7 @@
 //! |-------------|--------------|-----------|
 //! | `b` + partition |          |           |
 //! | `c`         | [`Counters`] |           |
+//! | `e`, and more | [erasures](crate::erasure) | |
 //! | `i`, and more | [request ids](crate::ids) | |
 //! | `k` + key   | [`Latest`]   |           |
 //! | `l`         | the state of [a load](crate::load) | |
@@ -22,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use store::{Error, Footprint, Head, Payload, Row, Transaction, View};
 
-use crate::{Failure, Rejection};
+use crate::{Failure, Rejection, erasure};
 
 /// Keys live in the index, which cannot hold long ones.
 pub const KEY_BYTES_MAX: usize = 32 << 10;
@@ -119,9 +120,14 @@ pub enum Write<'a> {
     /// In its place, if a load is under way after the batch. Its versions come in any order.
     Loading,
     /// It may be an old one, which cleaning has moved.
-    Version { stamp: Stamp, key: &'a [u8], effect: Effect },
+    Version {
+        stamp: Stamp,
+        key: &'a [u8],
+        effect: Effect,
+    },
     /// The last trace of a deleted key is gone.
     Forgotten(&'a [u8]),
+    Erasure(Box<erasure::News>),
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -139,6 +145,9 @@ impl<'a> Write<'a> {
     pub fn of((row_key, head): Head<'a>) -> Option<Self> {
         match (row_key.split_first()?, head) {
             ((&LATEST, key), None) => Some(Self::Forgotten(key)),
+            ((&erasure::ERASE, _), _) => {
+                Some(Self::Erasure(erasure::News::of((row_key, head))?.into()))
+            }
             ((&VERSION, _), Some(head)) => {
                 let (key, facts, links): (_, Option<Facts>, usize) =
                     postcard::from_bytes(head).ok()?;
@@ -417,6 +426,13 @@ impl Version {
 
     pub fn delete(tx: &mut Transaction, stamp: Stamp, footprint: Footprint) {
         tx.remove(&stamp.row_key(), footprint);
+    }
+
+    /// Deletes it, if it is there.
+    pub fn take(tx: &mut Transaction, stamp: Stamp) -> Result<Option<Self>, Error> {
+        let Some(row) = tx.get(&stamp.row_key())? else { return Ok(None) };
+        Self::delete(tx, stamp, row.footprint(&stamp.row_key()));
+        decode(&row).map(Some)
     }
 
     /// This version's part of [`Counters::history_bytes`].

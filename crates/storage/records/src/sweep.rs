@@ -9,6 +9,7 @@ use config::Tuning;
 use store::{Error, Footprint, Transaction};
 
 use crate::counts::Counts;
+use crate::erasure::Queue;
 use crate::rows::{Counters, Latest, Stamp, Version};
 use crate::upcoming::Upcoming;
 
@@ -104,7 +105,7 @@ pub fn sweep(
     // Watchers read the log, so every version must get there before it is deleted.
     let logged = Counters::before_batch(tx)?.revision;
 
-    let known = upcoming.for_piece(counters.swept);
+    let known = upcoming.for_piece(counters.swept, Queue::load(tx)?.edits);
     let mut passed = Vec::new();
     let (mut key_bytes, mut left) = (0, piece);
     let is_due = |counters: &Counters, stamp: Stamp, version: &Version| {

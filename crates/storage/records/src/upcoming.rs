@@ -1,8 +1,8 @@
 //! [`Upcoming`] holds the versions that the sweep will pass next. They are read beside the executor,
 //! which then need not search the map for them.
 //!
-//! A committed version stays as it is until the sweep has passed it. So what any snapshot shows of
-//! them holds for every later state, in any term.
+//! A committed version stays as it is until the sweep has passed it, or an erasure edits the history.
+//! Until then, what any snapshot shows of them holds for every later state, in any term.
 
 use std::borrow::Cow;
 use std::collections::VecDeque;
@@ -11,6 +11,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use store::{Error, Footprint, View};
 
+use crate::erasure::Queue;
 use crate::rows::{Counters, Stamp, Version};
 
 /// Read at a time: under a millisecond's work.
@@ -36,14 +37,19 @@ struct State {
 pub struct Known {
     start: Stamp,
     end: Stamp,
+    /// [`Queue::edits`] when they were read.
+    edits: u64,
     /// None is empty.
     stretches: VecDeque<Arc<Vec<Found>>>,
 }
 
 impl Upcoming {
     /// For a piece of the sweep that begins at `swept`.
-    pub fn for_piece(&self, swept: Stamp) -> Known {
+    pub fn for_piece(&self, swept: Stamp, edits: u64) -> Known {
         let mut state = self.0.lock();
+        if state.known.edits != edits {
+            state.known = Known { edits, ..Known::default() };
+        }
         state.wanted_from = Some(swept);
         state.known.clone()
     }
@@ -71,8 +77,14 @@ impl Upcoming {
             key_bytes += found.2.key.len();
             stretch.push(found);
         }
+        let edits = match Queue::load(committed) {
+            Err(Error::WouldBlock) => return Ok(()),
+            queue => queue?.edits,
+        };
         let known = &mut self.0.lock().known;
-        if let Some((last, ..)) = stretch.last().filter(|_| known.end == from) {
+        if let Some((last, ..)) =
+            stretch.last().filter(|_| (known.end, known.edits) == (from, edits))
+        {
             known.end = last.next();
             known.stretches.push_back(Arc::new(stretch));
         }

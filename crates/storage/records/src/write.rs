@@ -186,7 +186,7 @@ impl<'a> Writing<'a> {
         }
     }
 
-    fn add_version(
+    pub fn add_version(
         &mut self,
         key: Bytes,
         latest: Latest,

@@ -25,6 +25,10 @@ pub struct Catalog {
     pub next_serial: u64,
     /// The serial of the segment that is being purged, and the first entry not yet copied from it.
     pub purging: Option<(u64, u64)>,
+    /// At the last stocktaking, no segment or spare had an entry below this,
+    pub files_from: u64,
+    /// and nor has the rest of the file that the tail was made from.
+    pub tail_past_from: u64,
     opened: LruCache<u64, Arc<Opened>>,
     tables_bytes: usize,
 }
@@ -61,6 +65,8 @@ impl Catalog {
             tail: None,
             next_serial: 0,
             purging: None,
+            files_from: 0,
+            tail_past_from: u64::MAX,
             opened: LruCache::unbounded(),
             tables_bytes: 0,
         }
@@ -69,6 +75,11 @@ impl Catalog {
     pub fn take_serial(&mut self) -> u64 {
         self.next_serial += 1;
         self.next_serial - 1
+    }
+
+    /// The tail is about to be made from any of the spares.
+    pub fn expect_recycled_tail(&mut self) {
+        self.tail_past_from = self.files_from;
     }
 
     pub fn check_holds(&self, number: u64) -> Result<()> {

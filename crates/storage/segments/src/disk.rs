@@ -56,9 +56,15 @@ pub trait Disk: Send + Sync {
     /// Whoever has the file open can go on reading it.
     fn remove(&self, name: &str) -> io::Result<()>;
 
-    /// Like [`Disk::remove`], but the bytes may linger for seconds, or pass to a new file.
+    /// Like [`Disk::remove`], but the bytes may linger for seconds, or pass to a new file with the
+    /// same extension.
     fn retire(&self, name: &str) -> io::Result<()> {
         self.remove(name)
+    }
+
+    /// The former names of the retired files that linger. One that an earlier run left has none.
+    fn lingering(&self) -> Vec<Arc<str>> {
+        Vec::new()
     }
 
     /// Has the bytes that linger freed at once, if they are more than `bytes_max`. It never waits,

@@ -238,6 +238,7 @@ impl Log {
             }
             if std::mem::take(&mut log.tail_has_past) {
                 log.writer.cut()?;
+                log.reader.catalog.lock().tail_past_from = u64::MAX;
             }
             Ok(())
         })
@@ -319,6 +320,7 @@ impl Log {
 
         let (serial, salt) = (self.take_serial(), Salt::draw(&*disk)?);
         self.tail = Name { first: end, end: None, serial, salt, ..self.tail };
+        self.reader.catalog.lock().expect_recycled_tail();
         self.writer.switch_to(disk.create(&self.tail.to_string(), self.segment_bytes)?);
         self.tail_has_past = true;
         disk.sync_names()?;

@@ -81,6 +81,12 @@ impl Reader {
         self.catalog.lock().bytes_on_disk()
     }
 
+    /// No file holds a byte of an entry below this. It rises by [`Reclaimer::take_stock`](crate::Reclaimer::take_stock).
+    pub fn purged_below(&self) -> u64 {
+        let catalog = self.catalog.lock();
+        catalog.files_from.min(catalog.tail_past_from)
+    }
+
     /// Of the segments that are not encrypted.
     pub fn clear_bytes(&self) -> u64 {
         let catalog = self.catalog.lock();

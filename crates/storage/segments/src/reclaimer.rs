@@ -3,6 +3,7 @@
 //! trim, a repair, or the opening of another log in the folder.
 
 use crate::catalog::Segment;
+use crate::name::Name;
 use crate::seal::{unless_missing, write_copy};
 use crate::{Disk, Found, Reader, Result};
 
@@ -23,6 +24,17 @@ impl Reclaimer {
             unless_missing(delete(&*self.0.disk, &name.to_string()))?;
         }
         Ok(())
+    }
+
+    /// Brings [`Reader::purged_below`] up to date.
+    pub fn take_stock(&self) {
+        let spares = self.0.disk.lingering();
+        let spares =
+            spares.iter().map(|name| Name::parse(name).ok().flatten().map_or(0, |name| name.first));
+        let mut catalog = self.0.catalog.lock();
+        let oldest = catalog.sealed().first().map(|segment| segment.name.first);
+        let tail = catalog.tail.as_ref().map(|tail| tail.first);
+        catalog.files_from = spares.chain(oldest).chain(tail).fold(catalog.span.start, u64::min);
     }
 
     /// One step toward replacing the segments from before the log had a keyring, by copying them as

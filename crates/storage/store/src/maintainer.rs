@@ -282,14 +282,25 @@ impl Maintainer {
             (self.trimmed, self.rested) = (below, Duration::ZERO);
             self.shared.ceiling.lock().trimmed = below;
         } else if self.ticked
-            && self.rested >= REST_BEFORE_PURGE
+            && (self.rested >= REST_BEFORE_PURGE || self.has_pass_left_entries())
             && self.shared.entries.log.clear_bytes() == 0
         {
             // At every tick, since one that finds nothing to do may only have lacked room.
             self.with_writers(|it| it.log.purge_tail())?;
             self.reclaimer.purge(self.durable_end(&self.shared.state()).0)?;
         }
+        if self.ticked {
+            self.reclaimer.take_stock();
+            let purged = self.shared.entries.log.purged_below().min(self.index.purged_below().0);
+            self.shared.purged_below.store(purged, Ordering::Relaxed);
+        }
         Ok(())
+    }
+
+    /// Whoever asks for a pass wants what it trims to leave the disk.
+    fn has_pass_left_entries(&self) -> bool {
+        let end = self.shared.state().mark.totals.rewrite_below;
+        end <= self.trimmed && self.shared.entries.log.purged_below() < end.0
     }
 
     /// Takes a step for the segments of format v8 at each tick, and counts all that is left of it.

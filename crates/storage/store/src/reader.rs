@@ -52,6 +52,7 @@ pub(crate) struct Shared {
     pub has_passed_census: AtomicBool,
     pub old_rows: crate::v8::OldRows,
     pub clear_bytes: AtomicU64,
+    pub purged_below: AtomicU64,
     cache: BodyCache,
     pub demand: Demand,
     pub space: Mutex<Space>,
@@ -252,6 +253,12 @@ impl Reader {
         self.shared.entries.bytes_on_disk()
     }
 
+    /// No file has a row that was deleted below this slot, or the key of its value. With `shamir`
+    /// that key also lies beside the value, until its file is compacted.
+    pub fn purged_below(&self) -> Slot {
+        Slot(self.shared.purged_below.load(Ordering::Relaxed))
+    }
+
     /// The first failure that anyone met. After one, the store takes no more entries.
     pub fn fault(&self) -> Option<Error> {
         self.shared.check().err()
@@ -274,6 +281,7 @@ impl Shared {
             entries,
             is_index_new,
             has_passed_census: AtomicBool::new(false),
+            purged_below: AtomicU64::new(0),
             old_rows: Default::default(),
             demand: Demand::default(),
             space: Mutex::default(),

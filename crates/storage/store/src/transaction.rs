@@ -314,6 +314,10 @@ impl Transaction {
         self.totals.begin_pass(pass, self.slot + 1);
     }
 
+    pub fn is_passing(&self) -> bool {
+        self.totals.trim < self.totals.rewrite_below
+    }
+
     pub(crate) fn new(committed: Snapshot, rng: Option<StdRng>) -> Self {
         Self {
             next_index: 0,
@@ -408,7 +412,8 @@ impl Transaction {
         self.read_bytes.get()
     }
 
-    pub(crate) fn slot(&self) -> Slot {
+    /// The one that the open batch will take.
+    pub fn slot(&self) -> Slot {
         self.slot
     }
 

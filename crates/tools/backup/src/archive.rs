@@ -94,13 +94,12 @@ impl Archive {
             }
             newest = next;
         }
-        self.understood(newest)
+        Ok(newest)
     }
 
     /// For a backup whose end is damaged, and whose earlier times may be whole.
     pub(crate) async fn newest_sound(&self) -> Result<Option<Entry>> {
-        let newest = self.first_sound(self.entry_numbers().await?.into_iter().rev()).await?;
-        newest.map(|it| self.understood(it)).transpose()
+        self.first_sound(self.entry_numbers().await?.into_iter().rev()).await
     }
 
     /// The first of these entries that is neither missing nor damaged.
@@ -188,13 +187,6 @@ impl Archive {
         self.blame(Refusal::Damaged, &entry_name(number))
     }
 
-    fn understood(&self, newest: Entry) -> Result<Entry> {
-        match newest.erasures.is_empty() {
-            true => Ok(newest),
-            false => Err(self.blame(Refusal::LaterFormat, &entry_name(newest.number))),
-        }
-    }
-
     /// In order.
     async fn entry_numbers(&self) -> Result<Vec<u64>> {
         let found = self.store.list(Some(&ENTRIES.into())).map_ok(|it| number_of(&it.location));
@@ -204,7 +196,7 @@ impl Archive {
         Ok(numbers)
     }
 
-    async fn get<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+    pub(crate) async fn get<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
         let sealed = match self.store.get(&name.into()).await {
             Ok(found) if found.meta.size > ENTRY_BYTES_MAX => {
                 return Err(self.blame(Refusal::Damaged, name));
@@ -216,7 +208,7 @@ impl Archive {
         self.decode(name, sealed.with_context(|| self.cannot_read(name))?).map(Some)
     }
 
-    fn encode(&self, name: &str, contents: &impl Serialize) -> Result<Vec<u8>> {
+    pub(crate) fn encode(&self, name: &str, contents: &impl Serialize) -> Result<Vec<u8>> {
         let mut sealed = Vec::new();
         self.key.seal(name, [&postcard::to_stdvec(contents)?[..]], &mut sealed);
         Ok(sealed)

@@ -35,9 +35,8 @@ pub struct Entry {
     pub(crate) written: Time,
     /// The run that wrote it, unless that was its last.
     pub(crate) writer: Option<Id>,
-    /// Reserved for the prefixes that no restore may bring back. A restore of any time reads the
-    /// newest entry first, and this release refuses one that has any.
-    pub(crate) erasures: Vec<Bytes>,
+    /// How many [erasures](crate::erasures) the backup has stored.
+    pub(crate) erasures: usize,
     /// Oldest first. The entries before the first may have been pruned.
     pub(crate) generations: Vec<Generation>,
     pub(crate) spans: Spans,

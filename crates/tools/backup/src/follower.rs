@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use transfer::Source;
 
 use crate::entry::{Moment, Progress, Scan};
+use crate::erasures::Erasure;
 use crate::pack::{Contents, Pack, Row};
 use crate::{Archive, Time, spawn};
 
@@ -27,6 +28,7 @@ type Batches = BoxStream<'static, Result<Vec<Row>>>;
 pub enum Step {
     Stored(Pack),
     ScanEnded(Moment),
+    Erased(Erasure),
     /// For [`Entry::reach`](crate::Entry::reach).
     Seen(Moment),
 }
@@ -38,6 +40,8 @@ pub struct Follower {
     pub source: Source,
     pub generation: u64,
     pub shard: usize,
+    /// How many of the shard's erasures the backup has.
+    pub erasures: u64,
     pub steps: mpsc::Sender<(usize, Step)>,
 }
 
@@ -49,11 +53,17 @@ impl Follower {
         tokio::try_join!(changes, spawn(self.clone().scan(scan)), self.sample()).map(drop)
     }
 
+    /// A backup reaches a time only with all the erasures that were done before it.
     async fn sample(&self) -> Result<()> {
+        let (shard, mut known) = (self.shard, self.erasures);
         loop {
             let time = Time::now();
-            self.report(Step::Seen(Moment { time, revision: self.source.revision().await? }))
-                .await?;
+            let (erasures, revision) = self.source.erasures(known).await?;
+            for etcd_proto::Erasure { id, prefix, revision, .. } in erasures {
+                self.report(Step::Erased(Erasure { id, shard, prefix, revision })).await?;
+                known += 1;
+            }
+            self.report(Step::Seen(Moment { time, revision })).await?;
             sleep(SAMPLE_INTERVAL).await;
         }
     }

@@ -2,10 +2,12 @@
 //!
 //! A backup is an ordinary client. In each shard it follows the changes, and meanwhile scans the
 //! records. Both go into sealed *packs*. A chain of numbered *entries* lists the packs, and says
-//! how far each shard has come. Only the head, which names the newest entry, is ever overwritten.
+//! how far each shard has come. Only the erasures and the head, which names the newest entry, are
+//! ever overwritten.
 //!
 //! ```text
 //! head
+//! erasures
 //! entries/00000000/000000000042
 //! packs/000000000000/9f2c…
 //! ```
@@ -15,6 +17,7 @@
 
 mod archive;
 mod entry;
+mod erasures;
 mod follower;
 mod key;
 mod pack;

@@ -11,6 +11,7 @@ use tokio::time::sleep;
 
 use crate::archive::is_damage;
 use crate::entry::{Base, Id};
+use crate::erasures::Erasure;
 use crate::pack::Pack;
 use crate::{Archive, Entry, Time};
 
@@ -28,6 +29,7 @@ pub struct Plan {
     /// Changes that are dated later are left out.
     pub(crate) limit: Option<Time>,
     pub(crate) shards: Vec<ShardPlan>,
+    pub(crate) erasures: Vec<Erasure>,
 }
 
 #[derive(Clone)]
@@ -57,6 +59,7 @@ impl Plan {
         let tops = try_join_all(tops).await?;
         let shards = gather(&archive, newest.oldest(), &tops, &times).await?;
         Ok(Self {
+            erasures: archive.erasures(&newest).await?,
             archive,
             backup: newest.backup,
             cluster: ClusterId(newest.cluster),

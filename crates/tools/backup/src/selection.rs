@@ -14,6 +14,7 @@ use futures_util::{StreamExt, TryStreamExt};
 use transfer::Rows;
 
 use crate::entry::Base;
+use crate::erasures::Erased;
 use crate::pack::{Contents, Pack, Row};
 use crate::plan::ShardPlan;
 use crate::{Plan, Time, spawn};
@@ -80,11 +81,13 @@ impl Plan {
     }
 
     pub(crate) fn choices(&self, prefix: &Bytes) -> BoxStream<'static, Result<Choice>> {
-        let shards = Vec::from_iter(self.shards.iter().map(|it| self.choose(it, prefix.clone())));
+        let shards =
+            Vec::from_iter((0..self.shards.len()).map(|it| self.choose(it, prefix.clone())));
         stream::iter(shards).flatten().try_filter(|it| ready(it.chosen.contains(&true))).boxed()
     }
 
-    fn choose(&self, shard: &ShardPlan, prefix: Bytes) -> BoxStream<'static, Result<Choice>> {
+    fn choose(&self, shard: usize, prefix: Bytes) -> BoxStream<'static, Result<Choice>> {
+        let (erased, shard) = (Erased::in_shard(shard, &self.erasures), &self.shards[shard]);
         let (mut selection, archive) = (Selection::new(self, shard), self.archive.clone());
         let packs = shard.packs.iter().filter(|it| may_hold(it, &prefix));
         let mut packs =
@@ -97,7 +100,7 @@ impl Plan {
         let mut indexes = indexes.buffered(INDEXES_AT_ONCE);
         Box::pin(async_stream::try_stream! {
             while let Some((role, index, pack)) = indexes.try_next().await? {
-                let take = |row: &Row| row.key.starts_with(&prefix) && selection.take(role, row);
+                let take = |row: &Row| row.key.starts_with(&prefix) && !erased.covers(row) && selection.take(role, row);
                 let mut chosen = Vec::from_iter(index.iter().rev().map(take));
                 chosen.reverse();
                 yield Choice { pack, index, chosen };

@@ -18,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 use transfer::Source;
 
 use crate::entry::Id;
+use crate::erasures::Erasure;
 use crate::follower::{Follower, Step};
 use crate::prune::prune;
 use crate::{Archive, Entry, Refusal, Say, Spans, Time, spawn};
@@ -63,6 +64,7 @@ struct Writer {
     stop: CancellationToken,
     /// The next entry.
     draft: Entry,
+    erasures: Vec<Erasure>,
     /// Of the last entry that this run stored.
     stored: watch::Sender<Option<Stored>>,
     bytes: u64,
@@ -103,6 +105,7 @@ pub async fn back_up(
         began: Time::now().next(),
         stop: stop.clone(),
         draft: Entry::default(),
+        erasures: Vec::new(),
         stored: watch::Sender::new(None),
         bytes: 0,
         gaps: 0,
@@ -139,8 +142,7 @@ impl Writer {
     async fn run(&mut self) -> Result<()> {
         // Keepers may have been replaced since the last try, or the certificate renewed.
         let cluster = Cluster::load(&self.config)?;
-        let sources = cluster.shards().iter().map(|shard| Source::of_shard(&cluster, shard));
-        self.sources = sources.collect::<Result<_>>()?;
+        self.sources = Source::of_each_shard(&cluster)?;
         self.begin().await?;
         let mut chores = (spawn(self.keep_noting()).boxed(), spawn(self.keep_pruning()));
         let is_done = loop {
@@ -178,6 +180,7 @@ impl Writer {
             false => self.take_over().await?,
         };
         self.check_logs().await?;
+        self.erasures = self.archive.erasures(&self.draft).await?;
         if std::mem::take(&mut self.options.is_full) && self.draft.is_generation_whole() {
             self.draft.begin_generation();
         }
@@ -243,6 +246,7 @@ impl Writer {
                 source: source.clone(),
                 generation,
                 shard,
+                erasures: self.erasures.iter().filter(|it| it.shard == shard).count() as u64,
                 steps: steps.clone(),
             };
             spawn(follower.run(self.draft.shards[shard].clone())).boxed()
@@ -260,6 +264,7 @@ impl Writer {
                     match step {
                         Step::Stored(pack) => self.draft.add(pack),
                         Step::ScanEnded(end) => self.draft.end_scan(shard, end),
+                        Step::Erased(erasure) => self.erasures.push(erasure),
                         Step::Seen(moment) => seen[shard].push_back(moment),
                     }
                     while seen[shard].pop_front_if(|it| self.draft.reach(shard, *it)).is_some() {}
@@ -316,6 +321,7 @@ impl Writer {
         if let Some(keep) = self.options.keep {
             self.draft.forget_before(self.draft.written - keep);
         }
+        self.archive.save_erasures(&self.erasures, &mut self.draft).await?;
         self.archive.append(&self.draft).await?;
         self.move_on();
         Ok(())

@@ -13,7 +13,7 @@ use std::process::ExitCode;
 use clap::{CommandFactory, Parser};
 
 use crate::commands::{
-    apply, backup, cert, declare_lost, dev, disk_key, fetch, import, init, inspect, plan,
+    apply, backup, cert, declare_lost, dev, disk_key, erase, fetch, import, init, inspect, plan,
     rebalance, recover, redeal, replace, restore, serve, site_key, status,
 };
 use crate::process::logging::Log;
@@ -61,6 +61,8 @@ enum Command {
     Backup(backup::Args),
     /// Fill an empty cluster from a backup, or bring back one prefix in a running one, as of any time
     Restore(restore::Args),
+    /// Remove the records under a prefix and their history for good, and see them leave every disk
+    Erase(erase::Args),
     /// Salvage a lost cluster's records into a new one, from three or more acceptors' folders
     Recover(recover::Args),
     /// Fill an empty cluster from a running etcd or an earlier blindlog, with its revisions
@@ -105,6 +107,7 @@ fn main() -> ExitCode {
         Command::DeclareLost(args) => run_on(1, declare_lost::run(args)),
         Command::Backup(args) => run_on(8, backup::run(args)),
         Command::Restore(args) => run_on(8, restore::run(args)),
+        Command::Erase(args) => run_on(1, erase::run(args)),
         Command::Recover(args) => recover::run(args),
         Command::Import(args) => run_on(4, import::run(args)),
         Command::Completions { shell } => print_completions(shell),

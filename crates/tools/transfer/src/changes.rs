@@ -181,7 +181,9 @@ impl<'a> Watch<'a> {
 async fn receive(responses: &mut Streaming<WatchResponse>) -> Result<WatchResponse, Status> {
     match responses.message().await? {
         None => Err(Status::unavailable("the watch ended")),
-        Some(it) if it.compact_revision != 0 => {
+        Some(it)
+            if it.compact_revision != 0 && it.cancel_reason != records::watch::MISSED_ERASURE =>
+        {
             Err(Status::out_of_range(Rejection::Compacted.to_string()))
         }
         Some(it) if it.canceled && it.cancel_reason.ends_with("too many requests") => {

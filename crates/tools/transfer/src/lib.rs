@@ -8,6 +8,7 @@
 
 mod changes;
 mod endpoints;
+mod erasures;
 mod listing;
 mod load;
 mod rows;

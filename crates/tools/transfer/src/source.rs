@@ -66,6 +66,10 @@ impl Source {
         Ok(Self { endpoints, shard: Some(shard.id), min_mod_revision: 0 })
     }
 
+    pub fn of_each_shard(cluster: &Cluster) -> Result<Vec<Self>> {
+        cluster.shards().iter().map(|shard| Self::of_shard(cluster, shard)).collect()
+    }
+
     /// Fetches only the records that have changed since `revision`.
     pub fn newer_than(&self, revision: i64) -> Self {
         Self { min_mod_revision: revision + 1, ..self.clone() }
@@ -105,6 +109,11 @@ impl Source {
     pub async fn count(&self, revision: i64) -> Result<i64> {
         let all = range(ZERO, ZERO, revision);
         Ok(self.range(RangeRequest { count_only: true, ..all }).await?.count)
+    }
+
+    /// The present records in etcd's range from `key` to `end`.
+    pub async fn count_between(&self, key: Bytes, end: Bytes) -> Result<i64> {
+        Ok(self.range(RangeRequest { count_only: true, ..range(key, end, 0) }).await?.count)
     }
 
     /// The records from the key `from` on, in order.
@@ -167,6 +176,10 @@ impl Source {
             async move { client.range(request).await }
         };
         Ok(self.endpoints.call(call).await?.into_inner())
+    }
+
+    pub(crate) fn shard_number(&self) -> u32 {
+        self.shard.unwrap_or_default().0.into()
     }
 
     pub(crate) fn request<T>(&self, message: T) -> tonic::Request<T> {

@@ -18,7 +18,7 @@ impl Source {
 
     /// Returns the note that the shard has afterwards.
     pub async fn note_backup(&self, note: BackupNote) -> Result<BackupNote> {
-        let shard = self.shard.unwrap_or_default().0.into();
+        let shard = self.shard_number();
         let call = |channel| async move {
             let request = LoadRequest { shard, run: 0, step: Some(Step::Backup(note)) };
             LoaderClient::new(channel).load(request).await

@@ -44,6 +44,7 @@ impl Keeper {
             applied: self.log.applied(),
             pass: usage.pass,
             dealt_from: usage.dealt_from,
+            purged_below: self.log.reader().purged_below(),
             in_flight: self.log.end() - self.log.committed().end(),
             lag: Lag {
                 is_uncounted: !is_whole && self.log.reader().known_missing_count().is_none(),

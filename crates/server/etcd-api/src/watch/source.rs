@@ -352,6 +352,7 @@ impl Local<'_> {
         let (snapshot, revision) = read.await.map_err(errors::failed)?;
         let mut tail = self.place().lock();
         tail.take_if(|tail| tail.has_ended());
+        tail.iter().for_each(|tail| tail.renew());
         let start = || Tail::start(self.keeper.clone(), store, snapshot.clone(), revision);
         Ok((tail.get_or_insert_with(start).clone(), snapshot.into_reader()))
     }

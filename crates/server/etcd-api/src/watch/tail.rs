@@ -68,6 +68,11 @@ impl Tail {
         self.0.lock().is_none()
     }
 
+    /// No later page has what was erased before the call, even if the tail is behind.
+    pub fn renew(&self) {
+        _ = self.with(|state| state.snapshot = state.snapshot.renewed());
+    }
+
     /// What [`records::watch::page`] needs for a page from `revision` on.
     pub fn since(&self, revision: i64) -> Result<(Snapshot, Option<Recent>), Status> {
         self.with(|state| (state.snapshot.clone(), state.recent.since(revision)))
@@ -152,14 +157,14 @@ impl Tail {
                 let Some(run) = Run::read(entry, revision)? else { continue };
                 revision = run.revision();
                 if let Some(state) = &mut *self.0.lock() {
-                    state.snapshot = now.clone();
+                    state.move_to(&now);
                     state.add(run);
                 }
             }
         }
         // An older one would hold on to segments that cleaning is done with.
         if let Some(state) = &mut *self.0.lock() {
-            state.snapshot = now.clone();
+            state.move_to(&now);
         }
         Ok((now, revision))
     }
@@ -173,6 +178,12 @@ impl Tail {
 }
 
 impl State {
+    fn move_to(&mut self, snapshot: &Snapshot) {
+        if snapshot.applied() >= self.snapshot.applied() {
+            self.snapshot = snapshot.clone();
+        }
+    }
+
     fn add(&mut self, run: Run) {
         let before = self.recent.revision();
         self.sleepers.wake_concerned(run.changes(), before);

@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep};
 use tonic::Status;
 
 use super::source::{Page, Source};
+use super::tail::Lull;
 use super::{Call, cancelled, revision};
 use crate::pool::Grant;
 
@@ -45,6 +46,8 @@ pub struct Watcher {
     /// Progress is to be reported on reaching this revision.
     progress_goal: Option<i64>,
     spoke_at: Instant,
+    /// See [`records::watch::page`].
+    nears_erasure: bool,
     /// Ends once it has been sent.
     last_page: Option<oneshot::Receiver<()>>,
     meter: meters::Watch,
@@ -67,6 +70,7 @@ impl Watcher {
             progress_requests,
             progress_goal: None,
             spoke_at: Instant::now(),
+            nears_erasure: false,
             last_page: None,
             meter: meters::Watch::begin(shard.0),
             _room: room,
@@ -145,10 +149,16 @@ impl Watcher {
             self.progress_requests = requests.clone();
         }
         let nudge = async { _ = requests.changed().await };
-        let lull = source.wait(&self.watch, self.patience(), nudge).await?;
+        let lull = match self.nears_erasure {
+            true => Lull { quiet_until: self.watch.start_revision - 1, has_news: true },
+            false => source.wait(&self.watch, self.patience(), nudge).await?,
+        };
         self.watch.start_revision = self.watch.start_revision.max(lull.quiet_until + 1);
         let mut pages = if lull.has_news { self.read_pages(source).await? } else { Vec::new() };
         let through = covered_by(&pages).unwrap_or(lull.quiet_until);
+        for page in pages.iter_mut().filter(|page| !page.response.rest.canceled) {
+            self.nears_erasure = std::mem::take(&mut page.response.rest.compact_revision) > 0;
+        }
         pages.retain(|page| page.response.rest.canceled || page.response.event_count() > 0);
         if pages.is_empty() && !self.owes_progress(through) {
             self.watch.start_revision = self.watch.start_revision.max(through + 1);

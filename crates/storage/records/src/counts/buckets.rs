@@ -46,6 +46,8 @@ pub enum Change {
         adds_row: bool,
     },
     RowGone,
+    /// Records have been erased from the revisions before this one.
+    VoidBefore(i64),
 }
 
 /// What is known of the keys from some key up to `end`, which is None after the last bucket.
@@ -178,6 +180,12 @@ impl Buckets {
         (fence.clone(), bucket, next.map(|(fence, _)| fence.clone()))
     }
 
+    /// Of the buckets that may hold a key of the range.
+    pub fn fences_over(&self, from: &[u8], to: Option<&[u8]>) -> Vec<Bytes> {
+        let fences = self.by_fence.range(self.holding(from).0.clone()..).map(|(fence, _)| fence);
+        fences.take_while(|fence| to.is_none_or(|to| ***fence < *to)).cloned().collect()
+    }
+
     /// Puts `counted` in place of the bucket at `fence`, or of its keys below `cut`. Returns false if
     /// the bucket had a count at `revision` that `counted` contradicts.
     pub fn replace(
@@ -280,6 +288,9 @@ impl Bucket {
                 self.limit_changes(rows_max);
             }
             Change::RowGone => self.rows = self.rows.saturating_sub(1),
+            Change::VoidBefore(revision) => {
+                self.timeline.iter_mut().for_each(|it| it.void_before(revision))
+            }
         }
     }
 

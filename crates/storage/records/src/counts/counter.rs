@@ -93,7 +93,7 @@ impl<'a, V: View> Counter<'a, V> {
     /// With the revision to ask them about. A transaction is ahead of them by what is not yet committed.
     fn counts(&self) -> Option<(&'a Counts, i64)> {
         let counts = Counts::of(self.view)?;
-        let committed = counts.revision()?.min(self.revision);
+        let committed = counts.revision(self.view)?.min(self.revision);
         (committed >= self.counters.compacted).then_some((counts, committed))
     }
 

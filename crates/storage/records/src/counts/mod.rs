@@ -19,7 +19,8 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use store::{Derived, Error, Head, KEY_WORK, Options, Reader, Snapshot, View};
 
-use crate::rows::{Counters, Effect, Stamp, Write};
+use crate::erasure::{News, Queue, prefix_end};
+use crate::rows::{Counters, Effect, Stamp, Write, open_end};
 use buckets::{Buckets, Change, Saved};
 pub use counter::Counter;
 use inserts::InsertRuns;
@@ -51,6 +52,7 @@ struct State {
     forget_from: Bytes,
     /// Whether the maintainer last found a load under way. Nothing is counted until that ends.
     awaits_load: bool,
+    erasures: Queue,
 }
 
 struct Recounting {
@@ -71,6 +73,7 @@ pub fn derive(options: &Options, saved: &[u8]) -> Arc<dyn Derived> {
         recounting: None,
         forget_from: Bytes::new(),
         awaits_load: false,
+        erasures: Queue::default(),
     };
     let turn_work = BUCKETS_PER_TURN * KEY_WORK * options.counted_rows_max as u64;
     Arc::new(Counts { state: Mutex::new(state), turn_work })
@@ -100,8 +103,11 @@ impl Counts {
         self.state.lock().inserts.from(from).next()
     }
 
-    fn revision(&self) -> Option<i64> {
-        self.state.lock().revision
+    /// None too if `view` is a transaction in which an erasure has got further than the counts know.
+    fn revision(&self, view: &impl View) -> Option<i64> {
+        let State { revision, erasures, .. } = *self.state.lock();
+        let is_known = || Queue::load(view).is_ok_and(|it| it.edits <= erasures.edits);
+        revision.filter(|_| !erasures.is_busy() || is_known())
     }
 
     /// Counts one bucket or its first part, if any is due. Returns the work that it took.
@@ -139,6 +145,7 @@ impl Derived for Counts {
             match write {
                 Write::Revision(after) => revision = Some(after),
                 Write::Loading => return state.forget_all(),
+                Write::Erasure(news) => state.note_erasure(*news),
                 Write::Forgotten(key) => state.change(key, Change::RowGone),
                 Write::Version { stamp, key, effect } => state.note_version(stamp, key, effect),
             }
@@ -171,8 +178,10 @@ impl Derived for Counts {
 
     fn work(&self, store: &Reader) -> Result<(), Error> {
         let Counters { compacted, swept, .. } = Counters::load(&store.snapshot())?;
+        let erasures = Queue::load(&store.snapshot())?;
         {
             let state = &mut *self.state.lock();
+            state.note_erasure(News::Queue(erasures));
             state.forget_from = state.buckets.forget_before(compacted, &state.forget_from);
             state.inserts.forget_before(swept);
         }
@@ -192,6 +201,19 @@ impl State {
     fn forget_all(&mut self) {
         self.buckets.replace(Bytes::new(), None, Default::default(), 0);
         (self.revision, self.recounting) = (None, None);
+    }
+
+    /// The counts of earlier revisions include records that can no longer be read there.
+    fn note_erasure(&mut self, news: News) {
+        match news {
+            News::Queue(queue) => self.erasures = self.erasures.or_later(queue),
+            News::Erasure(erasure) => {
+                let end = prefix_end(&erasure.prefix);
+                for fence in self.buckets.fences_over(&erasure.prefix, open_end(&end)) {
+                    self.change(&fence, Change::VoidBefore(erasure.newest));
+                }
+            }
+        }
     }
 
     fn note_version(&mut self, stamp: Stamp, key: &[u8], effect: Effect) {
@@ -265,6 +287,7 @@ mod tests {
             recounting: Some(Recounting { from: Bytes::new(), to: None, changes: Vec::new() }),
             forget_from: Bytes::new(),
             awaits_load: false,
+            erasures: Queue::default(),
         };
         for (revision, key) in [(6, b"a"), (7, b"b"), (8, b"x")] {
             state.note_version(Stamp { revision, change: 0 }, key, Effect::Insert);

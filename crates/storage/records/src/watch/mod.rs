@@ -5,6 +5,7 @@
 //! filled from the log's end. One that is further behind is served from the store's history.
 
 mod encoded;
+mod erased;
 mod recent;
 
 use std::borrow::Borrow;
@@ -22,6 +23,8 @@ use crate::response::{self, EVENTS, header, key_value};
 use crate::rows::{Counters, Facts, Latest, Record, Stamp, Version};
 use crate::{Budget, Failure, Rejection, check_range};
 pub use encoded::EncodedPage;
+use erased::Erased;
+pub use erased::MISSED_ERASURE;
 pub use recent::{Recent, Run};
 
 /// A full page ends with the first revision that takes it past either of these.
@@ -159,7 +162,8 @@ pub fn begin(view: &impl View, watch: &WatchCreateRequest) -> Result<WatchRespon
 
 /// The first events from the watch's start revision on, as an encoded [`WatchResponse`] for
 /// [`EncodedPage::split`]. They are all there are up to the revision in the header. If some are no
-/// longer known, the page is a cancellation instead.
+/// longer known, the page is a cancellation instead. If it has a `compact_revision` without being
+/// one, an erasure lies ahead, and the watch must ask for every page up to its cancellation there.
 ///
 /// `recent` comes from [`Recent::since`], and `view` must be no older. The page ends with the first
 /// revision that takes it past `page_bytes`.
@@ -196,7 +200,15 @@ fn visit_page(
         let header = header(last_revision(watch));
         return Ok(WatchResponse { header, canceled: true, ..Default::default() });
     }
-    let page = Page { view, watch, compacted: counters.compacted, page_bytes, visit };
+    let erased = Erased::of(view, watch)?;
+    if erased.barrier(watch) == Some(watch.start_revision) {
+        let cancel_reason = MISSED_ERASURE.to_owned();
+        return Ok(WatchResponse {
+            cancel_reason,
+            ..compacted(&counters, watch.start_revision + 1)
+        });
+    }
+    let page = Page { view, watch, erased, compacted: counters.compacted, page_bytes, visit };
     if let Some(recent) = recent {
         return page.fill(recent.changes(watch.start_revision).map(Ok), recent.revision());
     }
@@ -223,6 +235,7 @@ fn event_bytes(event: &Event) -> usize {
 struct Page<'a, V> {
     view: &'a V,
     watch: &'a WatchCreateRequest,
+    erased: Erased,
     compacted: i64,
     page_bytes: usize,
     visit: &'a mut dyn FnMut(Event) -> Result<(), Rejection>,
@@ -264,18 +277,26 @@ impl<V: View> Page<'_, V> {
         mut last: i64,
     ) -> Result<WatchResponse, Failure> {
         let mut bytes = 0;
+        let barrier = self.erased.barrier(self.watch);
+        let end = barrier.map_or(last_revision(self.watch), |it| it - 1);
+        let mut next = self.watch.start_revision;
         let reading_at = self.watch.names_shard.then(|| Clock::readings(self.view)).transpose()?;
         for (passed, change) in changes.enumerate() {
             let change = change?;
             let change = change.borrow();
-            let Stamp { revision, change: place } = change.stamp;
-            if revision > last_revision(self.watch) {
+            let revision = change.stamp.revision;
+            if revision > end {
                 break;
             }
-            if place == 0 && (bytes >= self.page_bytes || passed >= PAGE_CHANGES) {
+            if revision >= next && (bytes >= self.page_bytes || passed >= PAGE_CHANGES) {
                 last = revision - 1;
                 break;
             }
+            if self.erased.covers(change) {
+                continue;
+            }
+            self.erased.stand_ins(self.watch, next..revision).try_for_each(&mut *self.visit)?;
+            next = revision + 1;
             if change.concerns(self.watch) {
                 // As in etcd, the previous value is left out once its revision is compacted.
                 let mut event =
@@ -287,10 +308,10 @@ impl<V: View> Page<'_, V> {
                 (self.visit)(event)?;
             }
         }
-        Ok(WatchResponse {
-            header: header(last.min(last_revision(self.watch))),
-            ..Default::default()
-        })
+        let last = last.min(end);
+        self.erased.stand_ins(self.watch, next..last + 1).try_for_each(self.visit)?;
+        let compact_revision = barrier.unwrap_or(0);
+        Ok(WatchResponse { header: header(last), compact_revision, ..Default::default() })
     }
 }
 

@@ -4,6 +4,7 @@ mod backup_note;
 mod branches;
 mod costs;
 mod counts;
+mod erasure;
 mod history;
 mod ids;
 mod limits;

@@ -17,12 +17,12 @@ use crate::rig::*;
 /// A revision, a key, and its version, which is zero for a delete.
 type Told = (i64, String, i64);
 
-fn watch(key: &str, range_end: &str, start_revision: i64) -> WatchCreateRequest {
+pub fn watch(key: &str, range_end: &str, start_revision: i64) -> WatchCreateRequest {
     let (key, range_end) = (bytes(key), bytes(range_end));
     WatchCreateRequest { key, range_end, start_revision, ..Default::default() }
 }
 
-fn page(
+pub fn page(
     view: &impl View,
     recent: Option<&Recent>,
     watch: &WatchCreateRequest,
@@ -33,7 +33,7 @@ fn page(
     Ok(WatchResponse::decode(page).unwrap())
 }
 
-fn told(page: &WatchResponse) -> Vec<Told> {
+pub fn told(page: &WatchResponse) -> Vec<Told> {
     let records = page.events.iter().map(|event| event.kv.clone().unwrap());
     records
         .map(|kv| (kv.mod_revision, String::from_utf8(kv.key.into()).unwrap(), kv.version))
@@ -41,7 +41,7 @@ fn told(page: &WatchResponse) -> Vec<Told> {
 }
 
 /// Every page up to the view's revision.
-fn pages(
+pub fn pages(
     view: &impl View,
     recent: Option<&Recent>,
     mut watch: WatchCreateRequest,

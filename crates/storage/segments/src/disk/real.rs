@@ -178,6 +178,10 @@ impl Disk for RealDisk {
         self.spares()?.give(&self.path.join(name))
     }
 
+    fn lingering(&self) -> Vec<Arc<str>> {
+        self.spares.as_ref().map(Spares::former_names).unwrap_or_default()
+    }
+
     fn limit_retired(&self, bytes_max: u64) -> u64 {
         self.spares.as_ref().map_or(0, |spares| spares.limit(bytes_max))
     }

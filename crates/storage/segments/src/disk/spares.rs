@@ -39,6 +39,7 @@ type Queue = Mutex<VecDeque<Spare>>;
 
 struct Spare {
     path: PathBuf,
+    former_name: Arc<str>,
     bytes: u64,
     /// When it will be freed.
     until: Instant,
@@ -56,16 +57,20 @@ pub struct Spares {
     queue: Arc<Queue>,
     total_bytes: Arc<AtomicU64>,
     sweeper: Thread,
+    /// Also of one that has left the queue, and is being freed.
+    former_names: Mutex<Vec<Weak<str>>>,
 }
 
 impl Spares {
     /// Those that an earlier run left in `folder` are only freed.
     pub fn new(folder: &Path) -> io::Result<Self> {
         let queue = Arc::new(Queue::default());
+        let unknown = Arc::<str>::from("?");
         for entry in descriptors::wait_for(|| fs::read_dir(folder))? {
             let path = entry?.path();
             queue.lock().extend(is_spare(&path).then(|| Spare {
                 path,
+                former_name: unknown.clone(),
                 bytes: 0,
                 until: Instant::now(),
                 total_bytes: Arc::default(),
@@ -74,7 +79,25 @@ impl Spares {
         let swept = Arc::downgrade(&queue);
         let sweeper =
             std::thread::Builder::new().name("spares".into()).spawn(move || sweep(&swept))?;
-        Ok(Self { queue, total_bytes: Arc::default(), sweeper: sweeper.thread().clone() })
+        let former_names = Mutex::new(vec![Arc::downgrade(&unknown)]);
+        Ok(Self {
+            queue,
+            total_bytes: Arc::default(),
+            sweeper: sweeper.thread().clone(),
+            former_names,
+        })
+    }
+
+    pub fn former_names(&self) -> Vec<Arc<str>> {
+        self.former_names.lock().iter().filter_map(Weak::upgrade).collect()
+    }
+
+    fn remember(&self, path: &Path) -> Arc<str> {
+        let name = Arc::from(path.file_name().unwrap_or_default().to_string_lossy());
+        let mut names = self.former_names.lock();
+        names.retain(|it| it.strong_count() > 0);
+        names.push(Arc::downgrade(&name));
+        name
     }
 
     pub fn give(&self, path: &Path) -> io::Result<()> {
@@ -89,7 +112,8 @@ impl Spares {
         let (bytes, total_bytes) = (file.metadata()?.len(), self.total_bytes.clone());
         total_bytes.fetch_add(bytes, Relaxed);
         let (mut queue, now) = (self.queue.lock(), Instant::now());
-        queue.push_back(Spare { path: spare, bytes, until: now + LIFE, total_bytes });
+        let former_name = self.remember(path);
+        queue.push_back(Spare { path: spare, former_name, bytes, until: now + LIFE, total_bytes });
         queue.iter_mut().rev().skip(IN_CIRCULATION).for_each(|surplus| surplus.until = now);
         Ok(())
     }
@@ -114,6 +138,8 @@ impl Spares {
         let mut queue = self.queue.lock();
         let is_usable = |spare: &Spare| {
             spare.until > Instant::now()
+                // Only the log knows to cut old entries off the end of a file that is left open.
+                && Path::new(&*spare.former_name).extension() == path.extension()
                 && (bytes / 2..=2 * bytes).contains(&spare.bytes)
                 && open_alone(&spare.path).is_some()
         };

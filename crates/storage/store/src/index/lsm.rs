@@ -46,6 +46,7 @@ struct Common {
     cache: Cache,
     headroom: Headroom,
     next_number: AtomicU64,
+    purged_below: AtomicU64,
     /// Young first.
     trees: Mutex<Vec<Tree>>,
     /// An error stays until the index is loaded or created again.
@@ -91,6 +92,7 @@ impl LsmIndex {
             keyring: options.keyring.clone(),
             cache: options.cache.clone(),
             next_number: AtomicU64::new(0),
+            purged_below: AtomicU64::new(0),
             trees: Mutex::default(),
             latest: Mutex::new(Err(Error::Replaced)),
             freer: Mutex::default(),
@@ -105,6 +107,8 @@ impl LsmIndex {
         let trees: Vec<Tree> = [young.clone()].into_iter().chain(old.clone()).collect();
         let tables = common.tables(&trees)?;
         common.remove_all_but(&trees)?;
+        let purged_below = if old.is_none() { tables.label.young_since.0 } else { 0 };
+        common.purged_below.store(purged_below, Ordering::Relaxed);
         *common.trees.lock() = trees;
         *common.latest.lock() = Ok(tables.clone());
 
@@ -180,6 +184,10 @@ impl Index for LsmIndex {
     fn latest(&self) -> Result<Arc<dyn Checkpoint>> {
         self.common.latest.lock().clone().map(|tables| tables as _)
     }
+
+    fn purged_below(&self) -> paxos::Slot {
+        paxos::Slot(self.common.purged_below.load(Ordering::Relaxed))
+    }
 }
 
 impl Saver {
@@ -252,7 +260,11 @@ impl Tended {
             }
             let needed_bytes = || headroom.to_merge_all(merged.bytes_on_disk());
             let done = headroom.merge(needed_bytes, stop, || merged.merge_all())?;
-            done.map_or(Ok(()), |()| publisher.publish())
+            done.map_or(Ok(()), |()| {
+                let end = read_label(&merged.runs())?.map_or(0, |it| it.mark.chain.end().0);
+                publisher.purged_below.fetch_max(end, Ordering::Relaxed);
+                publisher.publish()
+            })
         })?;
         merger.send(first);
         Ok(Self { tree, merger })

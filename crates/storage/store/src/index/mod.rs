@@ -47,6 +47,11 @@ pub trait Index: Send + Sync {
 
     /// The last durable checkpoint. It may be a tidier copy of one that was returned before.
     fn latest(&self) -> Result<Arc<dyn Checkpoint>>;
+
+    /// No file of it has a trace of the rows that were deleted below this slot.
+    fn purged_below(&self) -> Slot {
+        Slot::LIMIT
+    }
 }
 
 /// The map at one slot. It never changes.

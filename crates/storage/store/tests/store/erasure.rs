@@ -44,11 +44,13 @@ fn a_pass_over_headers_leaves_no_key_of_a_dead_value_in_any_file() {
 
     rig.write(vec![Step::BeginPass(Pass::Headers)]);
     let deadline = Instant::now() + Duration::from_secs(60);
-    while found_in(path.path(), &keys).len() > 98 {
-        assert!(Instant::now() < deadline, "a dead value's key is still there");
+    let end = rig.reader.applied();
+    while rig.reader.purged_below() < end {
+        assert!(Instant::now() < deadline, "a dead value's key may still be there");
         rig.idle();
         rig.pass(Duration::from_secs(10));
         std::thread::sleep(Duration::from_millis(50));
     }
+    assert_eq!(found_in(path.path(), &keys).len(), 98);
     rig.check();
 }

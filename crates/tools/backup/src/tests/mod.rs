@@ -9,6 +9,7 @@ use futures_util::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
 
+use crate::erasures::Erasure;
 use crate::key::Key;
 use crate::{Archive, Place, Plan, Time, verify};
 use world::{Records, World};
@@ -147,13 +148,32 @@ async fn an_entry_of_another_writer_is_neither_stored_nor_believed() {
 }
 
 #[tokio::test]
-async fn a_backup_with_erasures_is_refused_for_all_times() {
-    let mut world = world_after(0, 40).await;
-    world.catch_up().await;
-    world.draft.erasures.push("1/".into());
+async fn an_erasure_holds_for_every_time_and_cannot_be_hidden() {
+    let mut world = world_after(0, 300).await;
+    let (archive, revision) = (world.archive.clone(), world.revision_at(0, world.now));
+    let erasures = ["x", "1/"].map(|it| Erasure { id: 1, shard: 0, prefix: it.into(), revision });
+    archive.save_erasures(&erasures[..1], &mut world.draft).await.unwrap();
+    let older = objects(&archive).await.into_iter().find(|it| it.0 == "erasures").unwrap().1;
+    archive.save_erasures(&erasures, &mut world.draft).await.unwrap();
     world.commit().await;
-    let found = restored(&world.archive, Some(world.now), "").await;
-    assert!(found.is_err_and(|it| it.to_string().contains("a later release")));
+    let (mut erased, mut spared) = (0, 0);
+    for _ in 0..60 {
+        world.catch_up().await;
+        let (mut right, _) = expected(&world, [world.now].into_iter(), "");
+        erased +=
+            right.extract_if(.., |key, it| key[0] == b'1' && it.mod_revision <= revision).count();
+        spared += right.keys().filter(|key| key[0] == b'1').count();
+        assert!(restored(&archive, Some(world.now), "").await.unwrap().0 == right);
+        world.step().await;
+    }
+    assert!(erased > 0 && spared > 0);
+
+    world.catch_up().await;
+    let refusal = async || restored(&archive, Some(world.now), "").await.err().unwrap().to_string();
+    archive.store.put(&"erasures".into(), older.into()).await.unwrap();
+    assert!(refusal().await.contains("erasures is not what was written"));
+    archive.store.delete(&"erasures".into()).await.unwrap();
+    assert!(refusal().await.contains("erasures is missing"));
 }
 
 /// `fixtures/README.md` says how it was made. It is never made again.

@@ -6,6 +6,7 @@ pub mod cert;
 pub mod declare_lost;
 pub mod dev;
 pub mod disk_key;
+pub mod erase;
 pub mod fetch;
 pub mod import;
 pub mod init;

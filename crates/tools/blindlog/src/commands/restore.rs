@@ -37,7 +37,16 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let cluster = Cluster::load(&args.config)?;
-    let plan = Plan::make(Archive::open(args.from, &args.key_file).await?, args.at).await?;
+    let mut plan = Plan::make(Archive::open(args.from, &args.key_file).await?, args.at).await?;
+    plan.honour_erasures_of(&cluster).await?;
+    let erased = plan.erased_around(args.prefix.as_deref().unwrap_or_default().as_bytes());
+    match Vec::from_iter(erased).as_slice() {
+        [] => {}
+        [one] => {
+            say(format!("Leaving out what was erased under {:?}.", String::from_utf8_lossy(one)))
+        }
+        many => say(format!("Leaving out what was erased under {} prefixes.", many.len())),
+    }
     let (time, origin) = (plan.time, plan.cluster);
     let Some(prefix) = args.prefix else {
         let (records, revision) = backup::restore_all(&plan, &cluster, say).await?;

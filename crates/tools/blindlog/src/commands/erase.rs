@@ -1,0 +1,208 @@
+//! `blindlog erase`: removes the records under a prefix with their history, and then watches them
+//! leave every disk. Each shard's leader does the work, so the command may be interrupted.
+
+use std::collections::BTreeSet;
+use std::io::{IsTerminal, stdin};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use backup::Time;
+use bytes::Bytes;
+use config::{Cluster, Sharing};
+use etcd_proto::Erasure;
+use futures_util::future::try_join_all;
+use paxos::Slot;
+use records::{ERASED_PREFIX_BYTES_MAX, prefix_end};
+use tokio::time::sleep;
+use transfer::Source;
+
+use crate::admin::consent;
+use crate::health::census::Census;
+use crate::health::survey::Survey;
+use crate::output::{counted, say, table};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const REPORT_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "It fails, and names them, if any nodes are away and may still hold the records."
+)]
+pub struct Args {
+    /// The administrator's cluster.toml, with pki/ beside it
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Erase the keys that begin with this, such as patient/7/
+    #[arg(long, value_parser = prefix, required_unless_present = "status")]
+    prefix: Option<String>,
+    /// Return once no client can read them. They leave the disks all the same
+    #[arg(long)]
+    no_wait: bool,
+    /// Erase nothing: list the erasures so far, and wait until they have left every disk
+    #[arg(long, conflicts_with_all = ["prefix", "yes"])]
+    status: bool,
+    /// Do not ask first
+    #[arg(long, short)]
+    yes: bool,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let cluster = Cluster::load(&args.config)?;
+    let shards = Source::of_each_shard(&cluster)?;
+    let newest = match &args.prefix {
+        Some(prefix) => {
+            confirm(prefix, &shards, args.yes).await?;
+            erase(prefix, &shards).await?.into_iter().map(Some).collect()
+        }
+        None => list(&shards).await?,
+    };
+    if args.no_wait || newest.iter().all(Option::is_none) {
+        return Ok(());
+    }
+    let slots = Vec::from_iter(newest.iter().map(|it| it.as_ref().map(|it| Slot(it.slot))));
+    let away = await_disks(&cluster, &slots).await?;
+    ensure!(
+        away.is_empty(),
+        "these nodes are away, and their disks may still hold what was erased: {}. No other node's \
+         does. Each purges it when it returns; check that with `blindlog erase --status`",
+        joined(&away)
+    );
+    say(match cluster.sharing {
+        Sharing::Ssms => "No node's disk can yield what was erased.",
+        Sharing::Shamir => {
+            "What was erased has left every node's log and index. But with shamir a large value stays \
+             on keepers' disks, under the disk key, until its file is compacted. To end that, empty \
+             each keeper's folder in turn."
+        }
+    });
+    say(
+        "Still there: the prefix, the keys' names in the audit trail, older backups until they are \
+         pruned, and any copy that a provider has made. Bring each backup up to date, so that no \
+         restore brings the records back.",
+    );
+    Ok(())
+}
+
+async fn confirm(prefix: &str, shards: &[Source], has_consented: bool) -> Result<()> {
+    let count = async |key: &str, end: Bytes| {
+        let each = shards.iter().map(|it| it.count_between(key.to_owned().into(), end.clone()));
+        anyhow::Ok(try_join_all(each).await?.into_iter().sum::<i64>() as usize)
+    };
+    let all = count(prefix, prefix_end(prefix.as_bytes())).await?;
+    if prefix.ends_with(char::is_alphanumeric) {
+        let folder = format!("{prefix}/");
+        let within = count(&folder, prefix_end(folder.as_bytes())).await?;
+        let others = all.saturating_sub(within + count(prefix, Bytes::new()).await?);
+        ensure!(
+            within == 0 || others == 0,
+            "nothing was changed: {prefix:?} covers {} under {folder:?}, and {others} more whose \
+             names only begin alike. Did you mean {folder:?}?",
+            counted(within, "record")
+        );
+    }
+    let summary =
+        format!("{} under {prefix:?} for good, and all history there", counted(all, "record"));
+    if has_consented {
+        return Ok(());
+    }
+    ensure!(
+        stdin().is_terminal(),
+        "nothing was changed. This would erase {summary}. If that is meant, add --yes"
+    );
+    consent::ask(&format!("This erases {summary}. No restore undoes it.\nType yes to go on: "))
+}
+
+async fn erase(text: &str, shards: &[Source]) -> Result<Vec<Erasure>> {
+    let (id, prefix) = (rand::random(), Bytes::from(text.to_owned()));
+    let numbers = try_join_all(shards.iter().map(|it| it.begin_erasure(id, &prefix))).await;
+    let numbers =
+        numbers.map_err(|it| it.context("some shards may not have begun; run it again"))?;
+    say("Erasing. That goes on if you interrupt this; `blindlog erase --status` watches it.");
+    let finish = async |(shard, number): (&Source, u64)| {
+        shard.await_erasures(number).await?.into_iter().next().context("the shard has lost its log")
+    };
+    let done = try_join_all(shards.iter().zip(numbers).map(finish)).await?;
+    let sum = |of: fn(&Erasure) -> u64| done.iter().map(of).sum::<u64>() as usize;
+    let (records, versions) =
+        (counted(sum(|it| it.records), "record"), counted(sum(|it| it.versions), "version"));
+    say(format!("Erased {records} under {text:?}, {versions} in all. No client can read them."));
+    Ok(done)
+}
+
+/// Returns each shard's newest.
+async fn list(shards: &[Source]) -> Result<Vec<Option<Erasure>>> {
+    let lists = try_join_all(shards.iter().map(|it| it.await_erasures(0))).await?;
+    let mut all = Vec::from_iter(lists.iter().flatten());
+    all.sort_by_key(|it| it.id);
+    let describe = |parts: &[&Erasure]| {
+        [
+            Time(parts[0].time_ms).to_string(),
+            format!("{:?}", String::from_utf8_lossy(&parts[0].prefix)),
+            parts.iter().map(|it| it.records).sum::<u64>().to_string(),
+            match parts.len() {
+                count if count < shards.len() => format!("only {count}: it was interrupted"),
+                _ => "all".to_owned(),
+            },
+        ]
+    };
+    let mut rows = Vec::from_iter(all.chunk_by(|a, b| a.id == b.id).map(describe));
+    rows.sort();
+    say(match rows.is_empty() {
+        true => "Nothing has been erased.".to_owned(),
+        false => table(["time", "prefix", "records", "shards"], rows.into_iter()),
+    });
+    Ok(lists.iter().map(|list| list.last().cloned()).collect())
+}
+
+/// Returns the nodes that are away, once all others have purged each shard's slot.
+async fn await_disks(cluster: &Cluster, slots: &[Option<Slot>]) -> Result<BTreeSet<String>> {
+    let mut reported = Instant::now();
+    // A node that has purged a slot cannot get it back, so it may go away afterwards.
+    let mut purged = BTreeSet::new();
+    loop {
+        let census = Census::take(cluster).await;
+        census.check_own_certificate()?;
+        let (mut away, mut holders, mut passes) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
+        for (shard, &slot) in cluster.shards().iter().zip(slots).filter(|it| it.1.is_some()) {
+            let survey = Survey::of(&census, shard);
+            passes.extend(survey.describe_pass().map(|it| format!("  shard {}: {it}", shard.id)));
+            if survey.serving_leader().is_none() {
+                passes.push(format!("  shard {}: no leader; `blindlog status` says why", shard.id));
+            }
+            for seen in &survey.nodes {
+                let (name, keeper) = (&seen.node.name, seen.keeper.as_ref());
+                let acceptor = seen.acceptor.as_ref().map(|it| it.purged_below);
+                let seat = (shard.id, name.clone(), seen.node.generation);
+                if keeper.map(|it| it.purged_below).or(acceptor) > slot {
+                    purged.insert(seat);
+                } else if !purged.contains(&seat) {
+                    if seen.answer.said.is_ok() { &mut holders } else { &mut away }
+                        .insert(name.clone());
+                }
+            }
+        }
+        if holders.is_empty() {
+            return Ok(away);
+        }
+        if reported.elapsed() >= REPORT_INTERVAL {
+            let absent =
+                if away.is_empty() { String::new() } else { format!(" Away: {}.", joined(&away)) };
+            say(format!("Still on the disks of {}.{absent}", joined(&holders)));
+            passes.into_iter().for_each(say);
+            reported = Instant::now();
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn joined(names: &BTreeSet<String>) -> String {
+    Vec::from_iter(names.iter().map(String::as_str)).join(", ")
+}
+
+fn prefix(text: &str) -> Result<String, String> {
+    match text.len() {
+        1..=ERASED_PREFIX_BYTES_MAX => Ok(text.to_owned()),
+        _ => Err(format!("a prefix has 1 to {ERASED_PREFIX_BYTES_MAX} bytes")),
+    }
+}

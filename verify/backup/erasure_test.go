@@ -60,7 +60,7 @@ func pieceOfShare(n *cluster.Node) []byte {
 
 func TestAnErasureOutlastsFailuresAndLeavesEveryDisk(t *testing.T) {
 	t.Parallel()
-	s := startSite(t, cluster.Options{Tuning: map[string]any{"segment_bytes": 1 << 20, "value_file_bytes": 1 << 20}})
+	s := startSite(t, cluster.Options{Tuning: map[string]any{"segment_bytes": 1 << 20}})
 	const name, value = "patient/1/an-unusual-name", "an unusual value"
 	s.admit(0, 12)
 	s.do(clientv3.OpPut(name, value))

@@ -69,6 +69,7 @@ fn audit(mut stage: Stage) -> Evidence {
     for _ in 0..2 {
         stage.put("patient/small-and-saved-twice", &small_twin);
     }
+    stage.erase_beside(&new_key(), &text(2000));
     fail_over_while_writing(&mut stage);
     catch_up_from_behind_the_trim_point(&mut stage);
     repair_rot(&mut stage);

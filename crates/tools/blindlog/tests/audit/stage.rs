@@ -207,6 +207,14 @@ impl Stage {
         self.saved.lock().push((key.into(), value.into()));
     }
 
+    /// Saves `key`, which makes it a secret to search for, and erases a record below it.
+    pub fn erase_beside(&self, key: &str, value: &str) {
+        self.put(key, value);
+        let below = format!("{key}/erased");
+        eventually("a write", || self.etcdctl(net::pki::CLIENT, &["put", &below, key]).is_ok());
+        self.run(&format!("erase --prefix {key}/ --yes --no-wait")).unwrap();
+    }
+
     pub fn saved_count(&self) -> usize {
         self.saved.lock().len()
     }

@@ -15,6 +15,7 @@ mod closing;
 mod cluster;
 mod connection;
 mod cork;
+mod deletion;
 mod errors;
 mod fetching;
 mod grpc;
@@ -137,6 +138,10 @@ pub async fn serve(
 }
 
 impl Api {
+    fn txn_limits(&self) -> config::TxnLimits {
+        self.host.identity().view().committed_or_file().tuning.txn_limits()
+    }
+
     async fn until_closing(&self) {
         self.closing.until_begun().await;
     }

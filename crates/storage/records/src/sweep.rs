@@ -125,7 +125,8 @@ pub fn sweep(
         left -= 1;
         // Inserts make nothing obsolete, so a run of them is passed at once if its last one is due.
         if let Some((_, last)) = inserts.take_if(|(first, _)| *first <= found.0) {
-            let mut rest = known.scan(&before_batch, last);
+            // An erasure may have taken whole runs, and then this one may lie behind.
+            let mut rest = known.scan(&before_batch, last.max(found.0));
             if let Some(landing) = rest.next().transpose()?
                 && landing.0 == last
                 && is_due(&counters, last, &landing.2)

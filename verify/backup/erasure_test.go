@@ -47,7 +47,7 @@ func pieceOfShare(n *cluster.Node) []byte {
 	var largest []byte
 	for _, file := range n.Files() {
 		content, _ := os.ReadFile(file.Path)
-		if content = bytes.TrimRight(content, "\x00"); file.IsSegment() && len(content) > len(largest) {
+		if content = bytes.TrimRight(content, "\x00"); strings.HasSuffix(file.Path, ".segment") && len(content) > len(largest) {
 			largest = content
 		}
 	}

@@ -96,6 +96,9 @@ impl Loading<'_> {
                 self.state.revision = self.state.revision.max(revision);
                 self.counters.revision = self.state.revision;
             }
+            (Step::Compact(revision), Phase::Changes) if revision <= self.state.revision => {
+                self.counters.compacted = self.counters.compacted.max(revision);
+            }
             (Step::Checked(_), Phase::Changes) => self.state.is_checked = true,
             (Step::Clear(_), Phase::Records | Phase::Changes) => {
                 let swept = Stamp { revision: i64::MAX, change: 0 };

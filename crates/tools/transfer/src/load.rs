@@ -67,6 +67,11 @@ impl Load {
         self.take_in_all(Step::Advance(revision)).await
     }
 
+    /// Drops the history before `revision`, which every shard must have reached.
+    pub async fn compact(&self, revision: i64) -> Result<()> {
+        self.take_in_all(Step::Compact(revision)).await.map(drop)
+    }
+
     /// Sets [`LoadState::is_checked`].
     pub async fn note_checked(&self) -> Result<()> {
         self.take_in_all(Step::Checked(true)).await.map(drop)

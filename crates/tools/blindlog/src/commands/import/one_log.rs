@@ -77,6 +77,10 @@ impl Import {
             Err(error) = self.follow(&load, &reached) => return Err(error),
             copied = conclude => copied?,
         };
+        // No watch tells of a Compact. Every history begins at revision 1 without one.
+        if let oldest @ 2.. = self.source.oldest_revision().await? {
+            load.compact(copied.values().copied().fold(oldest, i64::min)).await?;
+        }
         Ok((load, copied))
     }
 

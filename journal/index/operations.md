@@ -8,3 +8,4 @@
 - [ordinary-infrastructure](../ordinary-infrastructure.md): requests that are not gRPC, a stalled log, `/health`, slow names, and ends of connections.
 - [backups](../backups.md): a client that follows each shard, a copy that needs no history, and a chain of sealed entries.
 - [import](../import.md): loading rows with their own revisions through the log, reading old sources quickly, the switch-over, and packages.
+- [rolling-upgrades](../rolling-upgrades.md): a committed protocol, two spoken at once, and a stand-in for the next release.

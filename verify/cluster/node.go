@@ -3,6 +3,7 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
@@ -21,9 +22,10 @@ type Node struct {
 	Monitor          string // where it serves its metrics
 	Share            int    // an acceptor's
 
-	Flags []string // added to those of `serve` from its next start on
-	Env   []string // added to the environment from its next start on
-	Plot  string   // if set, a lying acceptor that follows this plot runs in its place
+	Program string   // if set, it runs in place of this build from its next start on
+	Flags   []string // added to those of `serve` from its next start on
+	Env     []string // added to the environment from its next start on
+	Plot    string   // if set, a lying acceptor that follows this plot runs in its place
 
 	WorkingDirectory string // from its next start on; by default, this process's
 
@@ -79,7 +81,7 @@ func (n *Node) start() error {
 		return err
 	}
 	fmt.Fprintf(log, "--- started by verify at %s\n", time.Now().UTC().Format(time.RFC3339Nano))
-	serve := exec.Command(Binary(), "serve", "--config", n.config(), "--node", n.Name)
+	serve := exec.Command(cmp.Or(n.Program, Binary()), "serve", "--config", n.config(), "--node", n.Name)
 	serve.Args = append(serve.Args, n.Flags...)
 	if n.command != nil {
 		serve = exec.Command(Binary(), n.command...)

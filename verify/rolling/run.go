@@ -45,11 +45,15 @@ func run(options trial.Options) (restarts []restart, err error) {
 		for _, acceptor := range t.Acceptors() {
 			restarts = append(restarts, restartOne(t, acceptor, syscall.SIGTERM))
 		}
-		for _, o := range t.Load.History() {
-			t.Require(o.Outcome == history.Answered, "a client noticed: %v", o)
-		}
+		requireEveryAnswer(t)
 	})
 	return restarts, err
+}
+
+func requireEveryAnswer(t *trial.Trial) {
+	for _, o := range t.Load.History() {
+		t.Require(o.Outcome == history.Answered, "a client noticed: %v", o)
+	}
 }
 
 func restartOne(t *trial.Trial, node *cluster.Node, signal syscall.Signal) restart {

@@ -26,6 +26,8 @@ pub struct Cluster {
     pub version: u64,
     /// Each version that changes this has every record dealt afresh.
     pub redeals: u32,
+    /// It need not be one of [`PROTOCOLS`](crate::PROTOCOLS).
+    pub protocol: u32,
     pub partitioning: Partitioning,
     pub tuning: Tuning,
     pub revoked_keys: BTreeSet<KeyId>,
@@ -111,6 +113,7 @@ impl Cluster {
             founders: layout.founders,
             version: layout.version,
             redeals: layout.redeals,
+            protocol: layout.protocol,
             partitioning: Partitioning {
                 shards: layout.shards.len(),
                 depth: layout.partition_depth,

@@ -43,6 +43,8 @@ pub struct Layout {
     pub version: u64,
     #[serde(default)]
     pub redeals: u32,
+    #[serde(default = "crate::protocol::first")]
+    pub protocol: u32,
     // Spares the first write below a new prefix one commit in another shard; the time saved was
     // not measured. Off unless set, as `init` does, because the depth must suit the keys. Set it
     // before the first start of any real cluster with shards. See journal/partitions.md.

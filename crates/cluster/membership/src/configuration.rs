@@ -85,6 +85,7 @@ impl Configuration {
         }
         let old = self.cluster(new.path());
         check_fixed(&old, &new)?;
+        check_protocol(old.protocol, new.protocol)?;
         let change = Change { old: &old, new: &new };
         change.check().map_err(|error| Refusal::Layout(error.to_string()))?;
         if old.site_key_check.is_some() && !new.has_site_key_line {
@@ -188,6 +189,11 @@ fn check_fixed(old: &Cluster, new: &Cluster) -> Result<(), Refusal> {
     ];
     let broken = checks.into_iter().find(|(_, is_same)| !is_same);
     broken.map_or(Ok(()), |(what, _)| Err(Refusal::Fixed(what.to_owned())))
+}
+
+fn check_protocol(old: u32, new: u32) -> Result<(), Refusal> {
+    let newest = *config::PROTOCOLS.end();
+    if (old..=newest).contains(&new) { Ok(()) } else { Err(Refusal::Protocol { old, new, newest }) }
 }
 
 fn check_revocations_stay(old: &Cluster, new: &Cluster) -> Result<(), Refusal> {

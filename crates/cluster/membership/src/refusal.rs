@@ -21,6 +21,10 @@ pub enum Refusal {
     #[error("{0} is fixed for the life of a cluster; put it back as it was")]
     Fixed(String),
     #[error(
+        "the protocol cannot go from {old} to {new}: it only rises, and the leader speaks up to {newest}"
+    )]
+    Protocol { old: u32, new: u32, newest: u32 },
+    #[error(
         "the line site_key_check is missing; put it back. To do without a site key, run `blindlog \
          site-key remove`"
     )]

@@ -143,6 +143,13 @@ impl View {
         self.committed().filter(|it| it.version > self.file.version).unwrap_or(&self.file)
     }
 
+    /// The version in force, as far as this node knows. Anything that a version adds must ask here.
+    /// The file counts only if the directory is empty, or is older than all that this release speaks.
+    pub fn protocol(&self) -> u32 {
+        let committed = self.committed().map(|it| it.protocol);
+        committed.filter(|it| it >= config::PROTOCOLS.start()).unwrap_or(self.file.protocol)
+    }
+
     /// The file counts too, so that a node can be shut out by hand when there is no quorum.
     pub fn is_revoked(&self, subject: &str, series: u64, key: KeyId) -> bool {
         self.committed.iter().chain([&self.file]).any(|it| it.is_revoked(subject, series, key))

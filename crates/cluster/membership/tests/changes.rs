@@ -301,3 +301,12 @@ fn a_machine_that_had_one_share_gets_no_other_under_another_spelling() {
     log.replace("acceptor-5", "provider-b").unwrap();
     assert_refused(log.edit(&[("acceptor-6", "machine", "'B1.example.net.'")]), "must not get");
 }
+
+#[test]
+fn the_protocol_never_falls_and_never_passes_the_leaders() {
+    let newest = config::PROTOCOLS.end();
+    for other in [newest - 1, newest + 1] {
+        let [old, new] = [*newest, other].map(|it| format!("protocol = {it}"));
+        assert_refused(Log::new().substitute(&old, &new), "it only rises");
+    }
+}

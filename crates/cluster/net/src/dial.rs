@@ -133,8 +133,10 @@ async fn redial<In: Message>(
                     on_event(Event::Message(wire::decode(frame)?));
                     Ok(())
                 };
-                let is_there = |view: &View| {
-                    if peer.locate(view).address == *address { Ok(()) } else { Err(Error::Moved) }
+                let is_there = |now: &View| match peer.locate(now) {
+                    found if found.address != *address => Err(Error::Moved),
+                    _ if now.protocol() != view.protocol() => Err(Error::Upgraded),
+                    _ => Ok(()),
                 };
                 let error = tokio::select! {
                     biased;
@@ -244,7 +246,7 @@ async fn call(
     let mut stream = timeout_at(deadline, handshake).await.unwrap_or(Err(Error::Silent))?;
     silence::note_answer();
     let may_take_long = matches!(purpose, Purpose::Request(_));
-    let greeting = hello::greet(&mut stream, view.file(), role, purpose);
+    let greeting = hello::greet(&mut stream, view, role, purpose);
     let answer = match may_take_long {
         true => greeting.await,
         false => timeout_at(deadline, greeting).await.unwrap_or(Err(Error::Silent)),

@@ -55,6 +55,8 @@ pub enum Error {
     Disowned(PathBuf),
     #[error("the peer has moved to another address")]
     Moved,
+    #[error("the cluster has gone on to another protocol")]
+    Upgraded,
     #[error(transparent)]
     Dismissed(#[from] membership::Dismissal),
     #[error("{name} is not serving shard {shard}")]

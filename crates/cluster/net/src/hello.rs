@@ -1,8 +1,10 @@
 //! The first exchange on a connection. It is JSON, so that any two versions can say why they differ.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
-use config::{Cluster, Role};
-use membership::Replacement;
+use config::{PROTOCOLS, Role};
+use membership::{Replacement, View};
 use paxos::{ClusterId, ShardId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -12,8 +14,6 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use crate::frame::{self, Frame};
 use crate::{Error, Result};
 
-/// Raised whenever the encoding of any message between nodes changes.
-pub const PROTOCOL_VERSION: u32 = 12;
 /// It may propose the largest configuration.
 const HELLO_BYTES_MAX: usize = membership::CONFIGURATION_BYTES_MAX + (64 << 10);
 /// Any certificate can send a hello. This is room for a list of every client, and for some 3 MiB
@@ -66,9 +66,13 @@ pub struct Part {
 
 #[derive(Serialize, Deserialize)]
 struct Hello {
+    /// The protocol of this connection.
     version: u32,
+    /// Whether the caller speaks the one after that too.
+    #[serde(default)]
+    speaks_next: bool,
     cluster: ClusterId,
-    /// See [`Cluster::charter`]. Another version may leave it out, and should hear of that first.
+    /// See [`config::Cluster::charter`]. Another version may leave it out, and should hear of that first.
     #[serde(default)]
     charter: String,
     /// Its shape may depend on the version.
@@ -80,20 +84,18 @@ type Answer = std::result::Result<Value, String>;
 /// The caller's half.
 pub async fn greet(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    cluster: &Cluster,
+    view: &View,
     listener: Role,
     purpose: Purpose,
 ) -> Result<Value> {
+    // A command's file may be of any age.
+    let version = view.protocol().clamp(*PROTOCOLS.start(), *PROTOCOLS.end());
+    let (cluster, speaks_next) = (view.file(), version < *PROTOCOLS.end());
     let shards = if matches!(purpose, Purpose::Status) { cluster.shards().len() } else { 0 };
     let purpose = serde_json::json!(purpose);
     write(
         stream,
-        &Hello {
-            version: PROTOCOL_VERSION,
-            cluster: cluster.id,
-            charter: cluster.charter(),
-            purpose,
-        },
+        &Hello { version, speaks_next, cluster: cluster.id, charter: cluster.charter(), purpose },
     )
     .await?;
     let bytes_max = match listener {
@@ -104,13 +106,14 @@ pub async fn greet(
 }
 
 /// The listener's first half.
-pub async fn hear(stream: &mut (impl AsyncRead + Unpin), cluster: &Cluster) -> Result<Purpose> {
+pub async fn hear(stream: &mut (impl AsyncRead + Unpin), view: &View) -> Result<Purpose> {
     let json = frame::read(stream, HELLO_BYTES_MAX, || ()).await?;
     if weight(&json) > HELLO_WEIGHT_MAX {
         return Err(Error::TooLarge(json.len()));
     }
     let hello: Hello = serde_json::from_slice(&json).map_err(|_| wire::Malformed)?;
-    agree("protocol version", hello.version, PROTOCOL_VERSION)?;
+    let cluster = view.file();
+    check_protocol(hello.version, hello.speaks_next, view.protocol(), PROTOCOLS)?;
     agree("cluster id", hello.cluster, cluster.id)?;
     let charter = hello.charter.escape_debug().take(CHARTER_CHARS_MAX).collect();
     agree("charter", charter, cluster.charter())?;
@@ -139,6 +142,20 @@ fn weight(json: &[u8]) -> usize {
     weight
 }
 
+/// Either side may be the first to have heard of an upgrade, and the other learns of it by this link.
+fn check_protocol(
+    offered: u32,
+    speaks_next: bool,
+    in_force: u32,
+    spoken: RangeInclusive<u32>,
+) -> Result<()> {
+    if spoken.contains(&offered) && offered + u32::from(speaks_next) >= in_force {
+        return Ok(());
+    }
+    let (caller, listener) = (offered.to_string(), in_force.min(*spoken.end()).to_string());
+    Err(Error::Mismatch { what: "protocol version", caller, listener })
+}
+
 fn agree<T: PartialEq + ToString>(what: &'static str, caller: T, listener: T) -> Result<()> {
     if caller == listener {
         return Ok(());
@@ -161,16 +178,27 @@ async fn read<T: DeserializeOwned>(
 
 #[cfg(test)]
 mod tests {
-    use config::DevCluster;
+    use config::{Cluster, DevCluster};
     use paxos::Sharing;
     use tokio::io::{join, sink};
 
     use super::*;
 
-    fn cluster() -> Cluster {
+    fn cluster() -> View {
         let dev =
             DevCluster { id: ClusterId(7), base_port: 22000, sharing: Sharing::Ssms, wan: false };
-        Cluster::parse(&dev.to_toml(), "cluster.toml").unwrap()
+        View::new(Cluster::parse(&dev.to_toml(), "cluster.toml").unwrap())
+    }
+
+    #[test]
+    fn a_caller_is_heard_if_it_can_speak_what_is_in_force() {
+        let hears =
+            |offered, next, in_force| check_protocol(offered, next, in_force, 1..=2).is_ok();
+        assert!(hears(1, false, 1), "an earlier release, before the upgrade");
+        assert!(hears(2, false, 1), "the caller has heard of the upgrade first");
+        assert!(hears(1, true, 2), "the listener has");
+        assert!(!hears(1, false, 2), "an earlier release, after it");
+        assert!(!hears(0, true, 1) && !hears(3, false, 2) && !hears(u32::MAX, true, 2));
     }
 
     #[tokio::test]

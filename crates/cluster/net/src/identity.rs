@@ -121,10 +121,11 @@ impl Identity {
         self.view.learn(heard);
     }
 
-    /// Adds what every node says of itself: its `generation`, its `certificate`, and the
+    /// Adds what every node says of itself: its `release`, `generation` and `certificate`, and the
     /// `configuration_version` that it has heard of.
     pub fn add_to_status(&self, mut status: Value) -> Value {
         if let Some(fields) = status.as_object_mut() {
+            fields.insert("release".to_owned(), serde_json::json!(crate::Release::own()));
             fields.insert("generation".to_owned(), self.node.generation.into());
             fields.insert("certificate".to_owned(), serde_json::json!(self.certificate()));
             let version = self.view().directory().version();

@@ -31,7 +31,7 @@ pub const HELLO: Target = Target {
     name: "hello",
     seeds: || {
         let mut hello = Vec::new();
-        _ = greet(&mut join(&[][..], &mut hello), &CLUSTER, Role::Acceptor, Purpose::Status)
+        _ = greet(&mut join(&[][..], &mut hello), &view(), Role::Acceptor, Purpose::Status)
             .now_or_never();
         let hello = String::from_utf8(hello.split_off(4)).unwrap();
         let link = hello
@@ -41,9 +41,9 @@ pub const HELLO: Target = Target {
     feed: |input| {
         let input = frame(input);
         let stream = || join(&input[..], sink());
-        let heard = hear(&mut stream(), &CLUSTER).now_or_never().unwrap();
+        let heard = hear(&mut stream(), &view()).now_or_never().unwrap();
         let answer =
-            greet(&mut stream(), &CLUSTER, Role::Acceptor, Purpose::Status).now_or_never().unwrap();
+            greet(&mut stream(), &view(), Role::Acceptor, Purpose::Status).now_or_never().unwrap();
         heard.is_ok() || matches!(answer, Ok(_) | Err(net::Error::Refused(_)))
     },
 };
@@ -73,4 +73,8 @@ pub const RENEWAL: Target = Target {
 
 fn frame(body: &[u8]) -> Vec<u8> {
     [&(body.len() as u32).to_le_bytes(), body].concat()
+}
+
+fn view() -> membership::View {
+    membership::View::new(CLUSTER.clone())
 }

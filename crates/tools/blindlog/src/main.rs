@@ -14,7 +14,7 @@ use clap::{CommandFactory, Parser};
 
 use crate::commands::{
     apply, backup, cert, declare_lost, dev, disk_key, fetch, import, init, inspect, plan,
-    rebalance, recover, redeal, replace, restore, serve, site_key, status,
+    rebalance, recover, redeal, replace, restore, serve, site_key, status, upgrade,
 };
 use crate::process::logging::Log;
 use crate::process::{allow_many_open_files, run_on};
@@ -40,6 +40,8 @@ enum Command {
     Apply(apply::Args),
     /// Bring a copy of cluster.toml up to the committed version
     Fetch(fetch::Args),
+    /// Put this release's protocol in force, once the nodes run it. Until then they can go back
+    Upgrade(upgrade::Args),
     /// Issue, renew and revoke the certificates of nodes and clients
     #[command(subcommand)]
     Cert(cert::Command),
@@ -75,7 +77,8 @@ enum Command {
 
 fn version() -> &'static str {
     let (release, earlier) = (env!("CARGO_PKG_VERSION"), stamp::EARLIER_FORMATS.join(", "));
-    let (data, protocol) = (stamp::DATA_FORMAT, net::PROTOCOL_VERSION);
+    let protocol = Vec::from_iter(config::PROTOCOLS.map(|it| it.to_string())).join(" or ");
+    let data = stamp::DATA_FORMAT;
     format!("{release} (data format {data}, also opens {earlier}; protocol {protocol})").leak()
 }
 
@@ -110,6 +113,7 @@ fn main() -> ExitCode {
         Command::Completions { shell } => print_completions(shell),
         Command::Apply(args) => run_on(1, apply::run(args)),
         Command::Fetch(args) => run_on(1, fetch::run(args)),
+        Command::Upgrade(args) => run_on(1, upgrade::run(args)),
         Command::Rebalance(args) => run_on(1, rebalance::run(args)),
         Command::Redeal(args) => run_on(1, redeal::run(args)),
         Command::SiteKey(command) => run_on(1, site_key::run(command)),

@@ -212,7 +212,7 @@ impl Server {
             self.guests.try_enter(self.identity.payer(&cert), places).ok_or(Error::Crowded)
         });
         let guest = guest.transpose()?;
-        let hello = async { Ok(hello::hear(&mut stream, view.file()).await) };
+        let hello = async { Ok(hello::hear(&mut stream, &view).await) };
         let purpose = unless_evicted(&guest, hello).await?;
         Ok((Greeted { stream, cert, purpose }, guest))
     }

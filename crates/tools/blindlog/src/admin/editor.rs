@@ -103,6 +103,11 @@ impl Editor {
     /// Fails unless the administrator agrees to any harm that the edits in the file could do.
     pub fn confirm_edits(&mut self) -> Result<()> {
         let committed = self.committed.cluster(self.file.path());
+        ensure!(
+            self.file.protocol == committed.protocol,
+            "nothing was changed: put `protocol = {}` back. Only `blindlog upgrade` changes that",
+            committed.protocol
+        );
         let change = Change { old: &committed, new: &self.file };
         change.check().context("nothing was changed")?;
         self.consent.obtain(&change.dangers())

@@ -19,6 +19,7 @@ pub mod restore;
 pub mod serve;
 pub mod site_key;
 pub mod status;
+pub mod upgrade;
 
 use anyhow::{Context, Result};
 use config::{Cluster, Node};

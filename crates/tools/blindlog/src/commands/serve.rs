@@ -59,9 +59,11 @@ pub fn run(args: Args) -> Result<()> {
         tracing::warn!("{}: {slip}", cluster.path().display());
     }
     net::pki::await_validity(&cluster, &node.name);
+    let view = net::load_view(&cluster, &node.name);
+    super::upgrade::check_spoken(view.protocol())?;
     crate::stamp::claim(&cluster.data_dir(&node.name), &cluster, node.role)?;
     let threads = threads.min(std::thread::available_parallelism()?.get());
-    open_files::plan(net::load_view(&cluster, &node.name).latest(), &node, threads)?;
+    open_files::plan(view.latest(), &node, threads)?;
     crate::process::run_on(threads, play_role(cluster, &node, threads, disk_key))
 }
 

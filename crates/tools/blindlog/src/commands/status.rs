@@ -113,7 +113,7 @@ fn show(census: &Census, file: Option<FileState>, as_json: bool) -> Result<()> {
     }
     let nodes = report.nodes.iter().chain(&report.leaving).zip(&census.answers);
     let rows = nodes.map(|(node, answer)| node_row(&overview, node, answer));
-    say(table(["NODE", "ZONE", "STATE", "SLOTS BEHIND", "LOG", ""], rows));
+    say(table(["NODE", "ZONE", "STATE", "SLOTS BEHIND", "LOG", "RELEASE", ""], rows));
     if report.shards.len() > 1 {
         let rows = overview.shards.iter().zip(&report.shards).map(shard_row);
         say(format!(
@@ -129,6 +129,10 @@ fn show(census: &Census, file: Option<FileState>, as_json: bool) -> Result<()> {
     let backups = report.shards.iter().filter_map(|it| it.backup);
     if let Some(backup) = backups.min_by_key(|it| (!it.stale, it.through_ms)) {
         say(format!("\n{}", backup.describe()));
+    }
+    let spoken = census.answers.iter().map(|it| Some(it.release()?.protocol)).min().flatten();
+    if let Some(next) = spoken.filter(|&it| it > census.desired.protocol) {
+        say(format!("\nEvery node speaks protocol {next}. `blindlog upgrade` puts it in force."));
     }
     say(format!("\n{}", report.verdict));
     let awaited = report.shards.iter().map(|it| &it.declare_lost).filter(|it| !it.is_empty());
@@ -146,6 +150,7 @@ fn show(census: &Census, file: Option<FileState>, as_json: bool) -> Result<()> {
 fn to_json(census: &Census, report: &Report, file: Option<FileState>) -> Value {
     let mut all = json!(report);
     all["file"] = json!(file);
+    all["protocol"] = census.desired.protocol.into();
     all["configuration_version"] = census.desired.version.into();
     for (index, answer) in census.answers.iter().enumerate() {
         let node = match index.checked_sub(report.nodes.len()) {
@@ -176,7 +181,7 @@ fn details(said: &Value, report: &Report) -> Value {
     details.into()
 }
 
-fn node_row(overview: &Overview, node: &NodeReport, answer: &Answer) -> [String; 6] {
+fn node_row(overview: &Overview, node: &NodeReport, answer: &Answer) -> [String; 7] {
     let places = overview.places_of(&answer.node);
     let leaders = overview.shards.iter().filter_map(Survey::leader);
     let led = Vec::from_iter(leaders.filter(|(leader, _)| leader.name == node.name));
@@ -197,6 +202,7 @@ fn node_row(overview: &Overview, node: &NodeReport, answer: &Answer) -> [String;
         node.state.to_string(),
         node.slots_behind.map(|slots| slots.to_string()).unwrap_or_default(),
         node.log_bytes.map(|bytes| ByteSize(bytes).to_string()).unwrap_or_default(),
+        node.release.clone().unwrap_or_default(),
         Vec::from_iter(duty.into_iter().chain(node.warnings.clone())).join("; "),
     ]
 }

@@ -214,6 +214,10 @@ impl Answer {
         self.said.as_ref().ok()?["generation"].as_u64()?.try_into().ok()
     }
 
+    pub fn release(&self) -> Option<net::Release> {
+        net::Release::deserialize(&self.said.as_ref().ok()?["release"]).ok()
+    }
+
     pub fn about(&self, shard: ShardId) -> Option<&Value> {
         self.said.as_ref().ok()?["shards"].get(shard.to_string())
     }
@@ -261,6 +265,7 @@ fn known_figures(cluster: &Cluster, said: &Value) -> Value {
     json!({
         "shards": BTreeMap::from_iter(shards),
         "room_to_join_bytes": said["room_to_join_bytes"].as_u64(),
+        "release": net::Release::deserialize(&said["release"]).ok(),
         "generation": said["generation"].as_u64(),
         "certificate": certificate.filter(|it| it.trusts.len() <= AUTHORITIES_MAX),
         "configuration_version": said["configuration_version"].as_u64(),

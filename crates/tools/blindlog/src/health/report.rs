@@ -41,6 +41,7 @@ pub struct NodeReport {
     pub zone: String,
     pub share: Option<u8>,
     pub state: State,
+    pub release: Option<String>,
     pub slots_behind: Option<u64>,
     /// About how many live values it has yet to be sent.
     pub values_missing: Option<u64>,
@@ -142,6 +143,7 @@ impl NodeReport {
             zone: answer.node.zone.clone(),
             share: answer.node.share.map(|share| share.0),
             state: overview.state_of(answer),
+            release: answer.release().map(|it| it.to_string()),
             slots_behind: sum(places.iter().filter_map(|&place| Some(lag(place)?.slots))),
             values_missing: sum(places.iter().filter_map(|&place| Some(lag(place)?.values))),
             log_bytes: sum(log_bytes),

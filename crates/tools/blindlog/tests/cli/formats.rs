@@ -134,6 +134,35 @@ fn a_configuration_of_a_later_format_says_so_before_any_other_complaint() {
     assert!(!site.path("data").exists());
 }
 
+#[test]
+fn a_later_protocol_keeps_a_new_node_from_starting() {
+    let site = Site::new();
+    site.configure(|text| text.replace("protocol = ", "protocol = 9"));
+    assert_refused(site.run("serve --node acceptor-3"), "has gone on to protocol 9");
+    assert!(!site.path("data").exists());
+}
+
+#[test]
+fn releases_are_shown_and_only_upgrade_changes_the_protocol() {
+    let site = Site::new();
+    let _dev = site.dev("");
+    eventually("every node's release", || {
+        let status = site.status();
+        status["nodes"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .all(|it| it["release"] == env!("CARGO_PKG_VERSION"))
+    });
+    assert!(site.run("upgrade").unwrap().contains("has no later one"));
+    assert_refused(site.run("upgrade --without acceptor-3 acceptor-4,keeper-a1"), "at most 2");
+    assert_refused(site.run("upgrade --without acceptor-33"), "acceptor-33");
+    fs::write(site.path("cluster.toml"), site.config().replace("protocol = ", "protocol = 9"))
+        .unwrap();
+    assert_refused(site.run("apply --yes"), "Only `blindlog upgrade`");
+    site.etcdctl("put still serving").unwrap();
+}
+
 fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     let each = |path: PathBuf| match fs::read(&path) {

@@ -1,0 +1,144 @@
+//! `blindlog upgrade`: commits this release's [protocol](config::PROTOCOLS), once the nodes speak it.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use config::{Cluster, PROTOCOLS, Role};
+
+use crate::admin::consent::Consent;
+use crate::admin::editor::{Editor, Timeout};
+use crate::admin::file;
+use crate::commands::find_node;
+use crate::health::census::Census;
+use crate::output::say;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The administrator's cluster.toml, with pki/ beside it
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Do not wait for these nodes. They are shut out until they run this release
+    #[arg(long, value_name = "NAME", num_args = 1.., value_delimiter = ',')]
+    without: Vec<String>,
+    #[command(flatten)]
+    timeout: Timeout,
+    #[command(flatten)]
+    consent: Consent,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let mut editor = Editor::begin(&args.config, args.timeout.get(), args.consent).await?;
+    let (cluster, newest) = (editor.committed().cluster(&args.config), *PROTOCOLS.end());
+    check_dispensable(&cluster, &args.without)?;
+    if cluster.protocol >= newest {
+        say(format!(
+            "Protocol {} is in force, and this release has no later one.",
+            cluster.protocol
+        ));
+        editor.warning_of_edits().into_iter().for_each(say);
+        return Ok(());
+    }
+    let obstacles = obstacles(&Census::take(&cluster).await, &args.without, newest);
+    ensure!(
+        obstacles.is_empty(),
+        "nothing was changed, because\n  - {}\nStart this release there, or go on --without them",
+        obstacles.join("\n  - ")
+    );
+    let mut draft = editor.draft()?;
+    file::set(&mut draft.document, "protocol", i64::from(newest));
+    editor.commit(draft).await?;
+    say(format!(
+        "The cluster speaks protocol {newest}. No node can go back to a release without it."
+    ));
+    editor.await_shards().await
+}
+
+/// For a node that is about to open its folder.
+pub fn check_spoken(protocol: u32) -> Result<()> {
+    let (oldest, newest) = PROTOCOLS.into_inner();
+    ensure!(
+        protocol <= newest,
+        "the cluster has gone on to protocol {protocol}, and this release speaks none after {newest}. \
+         Nothing was changed; run the release that the other nodes do"
+    );
+    ensure!(
+        protocol >= oldest,
+        "this node last knew of protocol {protocol}, and this release speaks none before {oldest}. \
+         Nothing was changed. First finish the upgrade to the release before this one, and give this \
+         node the present cluster.toml"
+    );
+    Ok(())
+}
+
+fn check_dispensable(cluster: &Cluster, names: &[String]) -> Result<()> {
+    names.iter().try_for_each(|name| find_node(cluster, name).map(drop))?;
+    let (quorums, is_named) = (cluster.quorums(), |it: &&str| names.iter().any(|name| name == it));
+    let spare = quorums.acceptors() - quorums.prepare().max(quorums.accept());
+    for shard in cluster.shards() {
+        ensure!(
+            shard.members().filter(is_named).count() <= spare,
+            "nothing was changed: shard {} can do without at most {spare} of its nodes",
+            shard.id
+        );
+    }
+    Ok(())
+}
+
+fn obstacles(census: &Census, left_out: &[String], protocol: u32) -> Vec<String> {
+    let obstacles = census.answers.iter().filter_map(|answer| {
+        let (name, role) = (&answer.node.name, answer.node.role);
+        match (answer.release(), left_out.contains(name)) {
+            (Some(release), _) if release.protocol >= protocol => None,
+            (Some(release), false) => Some(format!("{name} runs {release}")),
+            (None, false) => Some(format!("{name} does not say which release it runs")),
+            // Its clients would stay with it, and be answered no more.
+            (Some(release), true) if role == Role::Keeper => {
+                Some(format!("{name} runs {release}, and a keeper must be stopped to be left out"))
+            }
+            (_, true) => None,
+        }
+    });
+    obstacles.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use config::DevCluster;
+    use paxos::{ClusterId, Sharing};
+    use serde_json::json;
+
+    use super::*;
+
+    fn cluster() -> Cluster {
+        let dev =
+            DevCluster { id: ClusterId(1), base_port: 4000, sharing: Sharing::Ssms, wan: false };
+        Cluster::parse(&dev.to_toml(), "").unwrap()
+    }
+
+    /// All but `odd` speak protocol 2.
+    fn obstacles_with(odd: &str, speaks: Option<u32>, is_left_out: bool) -> Vec<String> {
+        let cluster = cluster();
+        let answers = cluster.nodes().iter().map(|node| {
+            let protocol = if node.name == odd { speaks.ok_or(net::Error::Silent)? } else { 2 };
+            Ok(json!({ "shards": {}, "release": { "number": [0, protocol, 0], "protocol": protocol } }))
+        });
+        let left_out = Vec::from_iter(is_left_out.then(|| odd.to_owned()));
+        obstacles(&Census::of(&cluster, answers.collect()), &left_out, 2)
+    }
+
+    #[test]
+    fn a_node_holds_an_upgrade_back_until_it_is_left_out() {
+        assert!(obstacles_with("acceptor-3", Some(2), false).is_empty());
+        assert_eq!(obstacles_with("acceptor-3", Some(1), false), ["acceptor-3 runs 0.1.0"]);
+        for (name, speaks) in [("acceptor-3", Some(1)), ("acceptor-3", None), ("keeper-b1", None)] {
+            assert_eq!(obstacles_with(name, speaks, false).len(), 1);
+            assert!(obstacles_with(name, speaks, true).is_empty());
+        }
+        assert!(obstacles_with("keeper-b1", Some(1), true)[0].contains("must be stopped"));
+    }
+
+    #[test]
+    fn a_new_cluster_begins_at_the_newest_protocol() {
+        assert_eq!(cluster().protocol, *PROTOCOLS.end());
+    }
+}

@@ -1,0 +1,94 @@
+package main
+
+import (
+	"flag"
+	"fmt"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"blindlog/verify/cluster"
+	"blindlog/verify/load"
+	"blindlog/verify/trial"
+)
+
+var next = flag.String("next", "", "a program that also speaks the next protocol; scripts/rolling-upgrade builds one")
+
+func TestNoClientNoticesAnUpgradeOrARollback(test *testing.T) {
+	if *next == "" {
+		test.Skip("run scripts/rolling-upgrade")
+	}
+	for _, shards := range []int{0, 3} {
+		test.Run(fmt.Sprint(max(shards, 1), " shards"), func(test *testing.T) {
+			options := trial.Options{WAN: true, Roaming: true, Shards: shards, Load: load.Options{Teams: 15, IDs: true}}
+			report, err := trial.Run(options, upgradeAfterARollback)
+			test.Logf("%+v", report)
+			if err != nil {
+				test.Fatal(err)
+			}
+		})
+	}
+}
+
+func upgradeAfterARollback(t *trial.Trial) {
+	all, laggard := slices.Concat(t.Keepers(), t.Acceptors()), t.Untrusted()[0]
+	roll(t, all, *next)
+	expect(t, true, "`blindlog upgrade` puts it in force", "status")
+	roll(t, all, "")
+	expect(t, false, "keeper-b1 runs", "upgrade")
+
+	roll(t, all.Except(laggard), *next)
+	expect(t, false, laggard.Name+" runs", "upgrade")
+	expect(t, true, "No node can go back", "upgrade", "--without", laggard.Name)
+	t.Eventually(func() error { return says(t, true, "protocol version is", "status") })
+	t.Work(t.Keepers())
+	laggard.Program = *next
+	t.Must(laggard.Stop(syscall.SIGTERM))
+	t.Revive(cluster.Nodes{laggard})
+	t.Must(t.AwaitHealthy())
+
+	standby := t.Keepers().Except(t.Leader())[0]
+	t.Must(standby.Stop(syscall.SIGTERM))
+	refusal, err := t.Command("serve", "--node", standby.Name)
+	t.Require(err != nil && strings.Contains(refusal, "has gone on to protocol"), "the earlier release said: %s", refusal)
+	t.Revive(cluster.Nodes{standby})
+	t.Must(t.AwaitHealthy())
+	killLeader(t)
+	requireEveryAnswer(t)
+}
+
+// roll restarts the nodes with that program in a random order, and kills the leader midway.
+func roll(t *trial.Trial, nodes cluster.Nodes, program string) {
+	for done, node := range t.Pick(len(nodes), nodes) {
+		if done == len(nodes)/2 {
+			killLeader(t)
+		}
+		node.Program = program
+		restartOne(t, node, syscall.SIGTERM)
+	}
+}
+
+func killLeader(t *trial.Trial) {
+	leader := t.Leader()
+	t.Note("kill %s", leader)
+	cluster.Nodes{leader}.Kill()
+	t.Work(t.Keepers().Except(leader))
+	t.Revive(cluster.Nodes{leader})
+	t.Must(t.AwaitHealthy())
+	t.Work(t.Keepers())
+}
+
+func expect(t *trial.Trial, succeeds bool, words string, arguments ...string) {
+	t.Must(says(t, succeeds, words, arguments...))
+}
+
+// says runs a command of the next release.
+func says(t *trial.Trial, succeeds bool, words string, arguments ...string) error {
+	said, err := exec.Command(*next, append(arguments, "--config", t.Config())...).CombinedOutput()
+	if (err == nil) != succeeds || !strings.Contains(string(said), words) {
+		return fmt.Errorf("%v should say %q, and ended with %v: %s", arguments, words, err, said)
+	}
+	return nil
+}

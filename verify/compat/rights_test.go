@@ -28,7 +28,8 @@ func TestRights(t *testing.T) {
 	c := cluster.ForTest(t, cluster.Options{})
 	const r, w, rw, none = secret + "/r/", secret + "/w/", secret + "/rw/", secret + "/none/"
 	admin := table{"name": "client", "read": []string{""}, "write": []string{""}, "admin": true}
-	ward := table{"name": "ward", "read": []string{r, rw}, "write": []string{w, rw}}
+	const p, labs = secret + "/p/", secret + "/p/*/lab/"
+	ward := table{"name": "ward", "read": []string{r, rw, labs}, "write": []string{w, rw}, "put": []string{labs}}
 	admit(t, c, admin, ward)
 	client := enrol(t, c, "ward")
 	await(t, client, v3.OpGet(r), nil)
@@ -57,6 +58,12 @@ func TestRights(t *testing.T) {
 		"compare":                   {when(exists(r + "1")), true},
 		"compare elsewhere":         {when(exists(w + "1")), false},
 		"compare past the prefix":   {when(exists(r).WithRange(w)), false},
+		"get one patient's part":    {v3.OpGet(p+"7/lab/", v3.WithPrefix()), true},
+		"get another part":          {v3.OpGet(p + "7/notes/lab/1"), false},
+		"get across patients":       {v3.OpGet(p+"7/lab/", v3.WithRange(p+"8/lab0")), false},
+		"put where it only puts":    {v3.OpPut(p+"7/lab/1", "v"), true},
+		"delete where it only puts": {v3.OpDelete(p + "7/lab/1"), false},
+		"lease where it only puts":  {v3.OpPut(p+"7/lab/1", "v", v3.WithLease(1)), false},
 	} {
 		// Alone, and in a branch that never runs of a nested transaction.
 		hidden := v3.OpTxn(nil, []v3.Op{v3.OpTxn(nil, nil, []v3.Op{step.op})}, nil)

@@ -25,6 +25,12 @@ impl Change<'_> {
         if old.unnamed_providers().next().is_none() {
             found.extend(new.unnamed_providers().map(|zone| Violation::NoProvider(zone.into())));
         }
+        for (before, client) in new.clients().filter_map(|it| Some((old.client(&it.name)?, it))) {
+            for ((_, earlier), (key, right)) in before.rights().into_iter().zip(client.rights()) {
+                let widened = Violation::Widened { client: client.name.clone(), key };
+                found.extend(right.reinterpret(earlier).then_some(widened));
+            }
+        }
         if found.is_empty() {
             return Ok(());
         }
@@ -105,7 +111,7 @@ fn settings(text: &str) -> BTreeSet<(String, String)> {
 }
 
 fn flatten(name: String, value: &Value, all: &mut BTreeSet<(String, String)>) {
-    let is_set = [".read", ".write", "revoked_keys"].iter().any(|it| name.ends_with(it));
+    let is_set = [".read", ".write", ".put", "revoked_keys"].iter().any(|it| name.ends_with(it));
     match value {
         Value::Table(table) => {
             table.iter().for_each(|(key, value)| flatten(format!("{name}.{key}"), value, all));

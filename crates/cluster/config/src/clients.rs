@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::revocations::is_node_subject;
 use crate::units;
+use crate::wildcard::Wildcard;
 
 pub const WITHOUT_RIGHTS: &str =
     "# Made for an acceptor, so the comments and the clients' rights were left out.";
@@ -22,18 +23,24 @@ pub struct Client {
     pub name: String,
     #[serde(default)]
     pub read: Prefixes,
+    /// To put and to delete.
     #[serde(default)]
     pub write: Prefixes,
+    /// To put, without a lease.
+    #[serde(default)]
+    pub put: Prefixes,
     /// Status, compaction and changing this file. It opens no record by itself.
     #[serde(default)]
     pub admin: bool,
 }
 
-/// All keys that begin with one of some prefixes, as spans that are in order and do not touch.
+/// All keys that begin with one of some prefixes.
 #[derive(Clone, Default, Deserialize)]
 #[serde(from = "Vec<Prefix>")]
 pub struct Prefixes {
+    /// They are in order, and do not touch.
     spans: Vec<Span>,
+    wildcards: Vec<Wildcard>,
     patterns: Vec<Pattern>,
 }
 
@@ -99,7 +106,22 @@ impl Client {
     /// What a file without any `[[client]]` means.
     pub(crate) fn administrator_alone() -> Vec<Self> {
         let all = Prefixes::from(vec![Prefix::Plain(String::new())]);
-        vec![Self { name: ADMINISTRATOR.into(), read: all.clone(), write: all, admin: true }]
+        let (name, put) = (ADMINISTRATOR.into(), Prefixes::default());
+        vec![Self { name, read: all.clone(), write: all, put, admin: true }]
+    }
+
+    /// With their keys in the file.
+    pub(crate) fn rights(&self) -> [(&'static str, &Prefixes); 3] {
+        [("read", &self.read), ("write", &self.write), ("put", &self.put)]
+    }
+
+    /// Not for a file of format 2, where a `*` has always stood for itself.
+    pub(crate) fn take_wildcards(&mut self) {
+        for Prefixes { wildcards, patterns, .. } in [&mut self.read, &mut self.write, &mut self.put]
+        {
+            wildcards.extend(patterns.iter().filter_map(Pattern::as_wildcard));
+            patterns.retain(|it| it.as_wildcard().is_none());
+        }
     }
 }
 
@@ -112,12 +134,21 @@ impl Prefixes {
         &self.patterns
     }
 
+    /// Whether one of these wildcards was a plain prefix there.
+    pub(crate) fn reinterpret(&self, earlier: &Self) -> bool {
+        earlier
+            .patterns
+            .iter()
+            .filter_map(Pattern::as_wildcard)
+            .any(|it| self.wildcards.contains(&it))
+    }
+
     /// `range_end` is as in etcd: empty for `key` alone, and a zero byte for no end.
     pub fn cover(&self, key: &[u8], range_end: &[u8]) -> bool {
         let begun = self.spans.partition_point(|span| span.start[..] <= *key);
         self.spans[..begun].last().is_some_and(|Span { end, .. }| {
             end == NO_END || *key < end[..] && range_end != [0] && *range_end <= end[..]
-        })
+        }) || self.wildcards.iter().any(|it| it.covers(key, range_end))
     }
 }
 
@@ -134,7 +165,7 @@ impl From<Vec<Prefix>> for Prefixes {
             }
             touches
         });
-        Self { spans, patterns }
+        Self { spans, wildcards: Vec::new(), patterns }
     }
 }
 
@@ -164,6 +195,11 @@ impl Pattern {
         ];
         let (sign, _) = signs.into_iter().find(|&(_, is_there)| is_there)?;
         Some(Self { prefix: it.clone(), sign })
+    }
+
+    fn as_wildcard(&self) -> Option<Wildcard> {
+        let other = Self::of(&Prefix::Plain(self.prefix.replace('*', "x")));
+        Wildcard::parse(&self.prefix).filter(|_| other.is_none())
     }
 }
 
@@ -214,13 +250,13 @@ impl<'de> Deserialize<'de> for KeyId {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use itertools::Itertools;
 
     use super::*;
 
     /// All strings of up to `length` of these bytes.
-    fn words(bytes: &[u8], length: usize) -> Vec<Vec<u8>> {
+    pub fn words(bytes: &[u8], length: usize) -> Vec<Vec<u8>> {
         let of_length = |n| vec![bytes.iter().copied(); n].into_iter().multi_cartesian_product();
         (1..=length).flat_map(of_length).collect()
     }

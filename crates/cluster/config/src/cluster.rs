@@ -89,6 +89,9 @@ impl Cluster {
             Err(cause) => return Err(Error::Malformed { path, cause: Box::new(cause) }),
         };
         (0..=u16::MAX).zip(&mut layout.shards).for_each(|(id, shard)| shard.id = ShardId(id));
+        if !is_earlier {
+            layout.clients.iter_mut().for_each(Client::take_wildcards);
+        }
         // A layout takes integers beyond TOML's 63 bits. Nothing that reads the text later does.
         let table: toml::Table = match text.parse() {
             Ok(table) => table,

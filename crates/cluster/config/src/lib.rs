@@ -24,6 +24,7 @@ mod shard;
 mod spelling;
 mod tuning;
 mod units;
+mod wildcard;
 
 pub use change::Change;
 pub use clients::{ADMINISTRATOR, Client, KeyId, WITHOUT_RIGHTS, is_without_rights};

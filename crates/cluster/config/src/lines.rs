@@ -91,7 +91,9 @@ impl Tables {
             }
             Unmeant { owner, key, .. } if owner == "[tuning]" => at(&self.tuning, &[key]),
             Unmeant { owner, key, .. } => at(all().filter(|it| has(it, "name", owner)), &[key]),
-            Pattern { client, key, .. } => named(client, std::slice::from_ref(key)),
+            Pattern { client, key, .. } | Widened { client, key } => {
+                named(client, std::slice::from_ref(key))
+            }
             NoProvider(zone) => named(zone, &["provider"]),
             NoAdministrator => at(self.client.first(), &[]),
             BadTable { shard, .. } => at(self.shard.get(usize::from(shard.0)), &[]),

@@ -63,8 +63,8 @@ fn a_size_or_time_that_cannot_be_meant() {
 #[test]
 fn a_right_that_looks_like_a_pattern() {
     for prefix in [
-        "*", "p/*/o/", "p/?", "p/{id}/", "p/<id>", "p/:id/", "^p/", "p/%", "!p/vip/", "p/.+",
-        r"p/\d+", "p/(a|b)/", "p/,q/", "p/ ",
+        "*", "p/*", "p/**/o/", "p/*/{o}/", "p/?", "p/{id}/", "p/<id>", "p/:id/", "^p/", "p/%",
+        "!p/vip/", "p/.+", r"p/\d+", "p/(a|b)/", "p/,q/", "p/ ",
     ] {
         let (plain, literal) = (format!("['{prefix}']"), format!("[{{ literal = '{prefix}' }}]"));
         assert_slip(&[("[\"\"]", &plain)], "one plain prefix");
@@ -74,6 +74,19 @@ fn a_right_that_looks_like_a_pattern() {
             assert!(read.cover(prefix.as_bytes(), b"") && !read.cover(b"p/7/o/", b""));
         }
     }
+}
+
+#[test]
+fn a_star_becomes_a_wildcard_only_when_it_is_written_anew() {
+    let with = |format, right| parse(format, &[("[\"\"]", right)]).unwrap();
+    let (old, new) = (with("format = 2", "['p/*/o/']"), with("format = 3", "['p/*/o/']"));
+    let kept = with("format = 3", "[{ literal = 'p/*/o/' }]");
+    let reads = |it: &Cluster| it.client("client").unwrap().read.cover(b"p/7/o/1", b"");
+    assert_eq!([&old, &new, &kept].map(reads), [false, true, false]);
+    let refusal = Change { old: &old, new: &new }.check().unwrap_err();
+    assert!(refusal.to_string().contains("has stood for itself"));
+    Change { old: &old, new: &kept }.check().unwrap();
+    Change { old: &kept, new: &new }.check().unwrap();
 }
 
 #[test]

@@ -206,16 +206,16 @@ fn may_transact(client: &Client, txn: &TxnRequest) -> Verdict {
 }
 
 fn may_put(client: &Client, put: &PutRequest) -> Verdict {
-    may_write(client, &put.key, &[], put.prev_kv)
+    // The end of a lease deletes its keys.
+    let only_puts = put.lease == 0 && client.put.cover(&put.key, &[]);
+    require(only_puts || client.write.cover(&put.key, &[]), "write there")?;
+    if put.prev_kv { may_read(client, &put.key, &[]) } else { Ok(()) }
 }
 
 fn may_delete(client: &Client, delete: &DeleteRangeRequest) -> Verdict {
-    may_write(client, &delete.key, &delete.range_end, delete.prev_kv)
-}
-
-fn may_write(client: &Client, key: &[u8], range_end: &[u8], returns_old: bool) -> Verdict {
+    let DeleteRangeRequest { key, range_end, prev_kv } = delete;
     require(client.write.cover(key, range_end), "write there")?;
-    if returns_old { may_read(client, key, range_end) } else { Ok(()) }
+    if *prev_kv { may_read(client, key, range_end) } else { Ok(()) }
 }
 
 fn may_read(client: &Client, key: &[u8], range_end: &[u8]) -> Verdict {

@@ -81,6 +81,8 @@ struct Application {
     #[serde(default)]
     write: Vec<Prefix>,
     #[serde(default)]
+    put: Vec<Prefix>,
+    #[serde(default)]
     admin: bool,
 }
 

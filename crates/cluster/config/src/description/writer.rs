@@ -83,10 +83,10 @@ pub fn write(description: &Description, id: ClusterId, shares: &[Vec<usize>]) ->
     file.text += ABOUT_CLIENTS;
     if !description.clients.iter().any(|client| client.name.get_ref().0 == ADMINISTRATOR) {
         let all = [Prefix::Plain(String::new())];
-        file.add(None, &client(ADMINISTRATOR, &all, &all, true));
+        file.add(None, &client(ADMINISTRATOR, [&all, &all, &[]], true));
     }
-    for Application { name, read, write, admin } in &description.clients {
-        file.add(Some(name.span()), &client(&name.get_ref().0, read, write, *admin));
+    for Application { name, read, write, put, admin } in &description.clients {
+        file.add(Some(name.span()), &client(&name.get_ref().0, [read, write, put], *admin));
     }
 
     let links = links(description);
@@ -146,11 +146,11 @@ fn node(
     )
 }
 
-fn client(name: &str, read: &[Prefix], write: &[Prefix], is_admin: bool) -> String {
-    let [read, write] =
-        [read, write].map(|prefixes| Value::try_from(prefixes).expect("it is TOML"));
+fn client(name: &str, rights: [&[Prefix]; 3], is_admin: bool) -> String {
+    let [read, write, put] = rights.map(|prefixes| Value::try_from(prefixes).expect("it is TOML"));
+    let put = if rights[2].is_empty() { String::new() } else { format!("put = {put}\n") };
     let admin = if is_admin { "admin = true\n" } else { "" };
-    format!("[[client]]\nname = {name:?}\nread = {read}\nwrite = {write}\n{admin}")
+    format!("[[client]]\nname = {name:?}\nread = {read}\nwrite = {write}\n{put}{admin}")
 }
 
 /// A place's round trip is from every site. Between two sites, the longer counts.

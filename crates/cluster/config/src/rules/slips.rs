@@ -53,7 +53,7 @@ pub fn find(layout: &Layout, file: &Table, found: &mut Vec<Violation>) {
         }
     }
     for client in &layout.clients {
-        for (key, prefixes) in [("read", &client.read), ("write", &client.write)] {
+        for (key, prefixes) in client.rights() {
             found.extend(prefixes.patterns().iter().map(|pattern| Violation::Pattern {
                 client: client.name.clone(),
                 key,

@@ -53,11 +53,17 @@ pub enum Violation {
     #[error("{owner} has {key} = {value}: {problem}")]
     Unmeant { owner: String, key: String, value: String, problem: String },
     #[error(
-        "{client} has a `{key}` right with {}, but a right is one plain prefix, and every character \
-         in it stands for itself. End the prefix before that, or if keys really are spelled so, \
-         write {{ literal = \"...\" }}", pattern.sign
+        "{client} has a `{key}` right with {}, but a right is one plain prefix. Only a `*/` that is a \
+         whole segment stands for any, and only with format = 3. End the prefix before that, or if \
+         keys really are spelled so, write {{ literal = \"...\" }}", pattern.sign
     )]
     Pattern { client: String, key: &'static str, pattern: Pattern },
+    #[error(
+        "{client} has a `{key}` right in which `*` has stood for itself, and would now stand for any \
+         segment. To keep it, write {{ literal = \"...\" }}. To widen it, remove it now, and add it \
+         in the next change"
+    )]
+    Widened { client: String, key: &'static str },
     #[error("the zone {0} does not say which company runs it; add `provider = \"...\"`")]
     NoProvider(String),
     #[error(

@@ -21,13 +21,13 @@ var patient = []grpc.CallOption{
 }
 
 // startEtcd runs the installed etcd, empty, on sockets in a folder of its own.
-func startEtcd(t *testing.T) *clientv3.Client {
+func startEtcd(t *testing.T, flags ...string) *clientv3.Client {
 	const clients, peers = "clients:1", "peers:2"
 	etcd := exec.Command("etcd", "--enable-grpc-gateway=false", "--heartbeat-interval=10",
 		"--listen-client-urls=unix://"+clients, "--advertise-client-urls=unix://"+clients,
 		"--listen-peer-urls=unix://"+peers, "--initial-advertise-peer-urls=unix://"+peers,
 		"--initial-cluster=default=unix://"+peers)
-	etcd.Dir = t.TempDir()
+	etcd.Args, etcd.Dir = append(etcd.Args, flags...), t.TempDir()
 	etcd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	must(t, etcd.Start())
 	t.Cleanup(func() {

@@ -17,7 +17,7 @@ func TestEtcdctl(t *testing.T) {
 	for _, keeper := range c.Keepers() {
 		endpoints = append(endpoints, "https://"+keeper.Client)
 	}
-	const unsupported = `blindlog does not support .*; it supports KV`
+	const unsupported = `blindlog does not support .*; `
 	for _, step := range []struct {
 		command, input, output string
 		fails                  bool
@@ -41,17 +41,21 @@ func TestEtcdctl(t *testing.T) {
 		{command: "alarm list", output: `^$`},
 		{command: "lease grant 60", output: unsupported, fails: true},
 		{command: "watch patient/1 --rev=2", output: `watch was canceled \(etcdserver: mvcc: required revision has been compacted\)`, fails: true},
-		{command: "defrag", output: unsupported, fails: true},
+		{command: "defrag", output: unsupported + "nodes free", fails: true},
+		{command: "endpoint hashkv", output: unsupported + "nodes check", fails: true},
+		{command: "member remove 1", output: unsupported + "use `blindlog replace`", fails: true},
+		{command: "user list", output: unsupported + "rights go with certificates", fails: true},
+		{command: "move-leader 3", output: `^Leadership transferred from +\d to +3\n$`},
+		{command: "move-leader 2", output: `^Leadership transferred from +\d to +2\n$`},
+		{command: "move-leader 9", output: `bad leader transferee`, fails: true},
 	} {
 		etcdctl := exec.CommandContext(bounded(t), "etcdctl", strings.Fields(step.command)...)
-		etcdctl.Env = []string{
-			"ETCDCTL_ENDPOINTS=" + strings.Join(endpoints, ","),
-			"ETCDCTL_CACERT=" + c.PKI("ca.pem"),
-			"ETCDCTL_CERT=" + c.PKI("client.pem"),
-			"ETCDCTL_KEY=" + c.PKI("client-key.pem"),
-			"ETCDCTL_DIAL_TIMEOUT=60s",
-			"ETCDCTL_COMMAND_TIMEOUT=60s",
-		}
+		// Its move-leader fails if these come from the environment.
+		etcdctl.Env = []string{}
+		etcdctl.Args = append(etcdctl.Args,
+			"--endpoints="+strings.Join(endpoints, ","), "--dial-timeout=60s", "--command-timeout=60s",
+			"--cacert="+c.PKI("ca.pem"), "--cert="+c.PKI("client.pem"), "--key="+c.PKI("client-key.pem"),
+		)
 		etcdctl.Stdin = strings.NewReader(step.input)
 		output, err := etcdctl.CombinedOutput()
 		if (err != nil) != step.fails || !regexp.MustCompile(step.output).Match(output) {

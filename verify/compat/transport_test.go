@@ -105,7 +105,7 @@ func TestMalformedRequestsChangeNothing(t *testing.T) {
 		"not protobuf":   {"KV/Put", frame([]byte("\x0a\xff\xff\xff\x7fk")), codes.Internal, "grpc: error unmarshalling"},
 		"deep nesting":   {"KV/Txn", framed(t, deep), codes.Internal, "grpc: error unmarshalling"},
 		"4 GiB claimed":  {"KV/Put", []byte("\x00\xff\xff\xff\xff"), codes.ResourceExhausted, "grpc: received message larger"},
-		"compressed":     {"KV/Put", append([]byte{1}, put[1:]...), codes.Unimplemented, "blindlog: compressed"},
+		"compressed":     {"KV/Put", append([]byte{1}, put[1:]...), codes.Unimplemented, "blindlog: a request may be compressed only with gzip"},
 		"unknown method": {"KV/Shred", put, codes.Unimplemented, "blindlog does not support"},
 		"unknown order":  {"KV/Range", framed(t, &pb.RangeRequest{Key: everything, SortOrder: 9}), codes.InvalidArgument, "etcdserver: invalid sort option"},
 		"long key":       {"KV/Put", framed(t, &pb.PutRequest{Key: make([]byte, 32<<10+1)}), codes.InvalidArgument, "blindlog: a key may have"},

@@ -31,6 +31,7 @@ pub struct Keys {
 }
 
 /// What the other end of a connection has shown that it holds the key of.
+#[derive(Clone)]
 pub struct Proof {
     pub cert: CertIdentity,
     chain: Vec<CertificateDer<'static>>,

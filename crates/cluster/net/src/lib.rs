@@ -55,6 +55,7 @@ pub use hello::Topic;
 pub use identity::Identity;
 pub use keyring::Proof;
 pub use link::Socket;
+pub use link::notice_vanishing;
 pub use listen::{Listener, Service, listen};
 pub use lives::life_named_by;
 pub use loss::{LossMonitor, Segments};

@@ -50,6 +50,11 @@ pub fn socket(tcp: TcpStream) -> Result<Socket> {
 
 pub fn tune(tcp: &TcpStream) -> io::Result<()> {
     tcp.set_nodelay(true)?;
+    notice_vanishing(tcp)
+}
+
+/// Has the kernel end a connection whose peer has gone without a word, even an idle one.
+pub fn notice_vanishing(tcp: &impl AsFd) -> io::Result<()> {
     limit_backoff(tcp, 3 * KEEPALIVE_AFTER)?;
     sockopt::set_socket_keepalive(tcp, true)?;
     sockopt::set_tcp_keepidle(tcp, KEEPALIVE_AFTER)?;

@@ -7,7 +7,7 @@ use config::Cluster;
 use etcd_proto::alarm_request::AlarmAction;
 use etcd_proto::{AlarmMember, AlarmRequest, AlarmResponse, AlarmType};
 use etcd_proto::{Member, MemberListResponse, ResponseHeader, StatusResponse};
-use etcd_proto::{TxnRequest, TxnResponse};
+use etcd_proto::{MoveLeaderRequest, MoveLeaderResponse, TxnRequest, TxnResponse};
 use keeper::Refusal;
 use paxos::ShardId;
 use records::Request;
@@ -17,8 +17,8 @@ use crate::answer::Answer;
 use crate::quota::ConnectionQuota;
 use crate::{Api, errors, grpc};
 
-/// The etcd release whose answers ours are tested against. Some clients pick features by it.
-const ETCD_VERSION: &str = "3.4.23";
+/// The first release of etcd that has all that we serve. Clients pick features by it.
+pub const ETCD_RELEASE: &str = "3.7.0";
 /// Status is wanted most when there is no leader, so it does not wait long for one.
 const STATUS_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -45,8 +45,8 @@ impl Api {
         let members = cluster.keepers().map(|node| Member {
             id: member_id(&cluster, &node.name),
             name: node.name.clone(),
-            peer_urls: vec![url(&node.address)],
-            client_urls: node.client.iter().map(url).collect(),
+            peer_ur_ls: vec![url(&node.address)],
+            client_ur_ls: node.client.iter().map(url).collect(),
         });
         MemberListResponse { header: None, members: members.collect() }
     }
@@ -85,7 +85,7 @@ impl Api {
         let response = StatusResponse {
             errors: Vec::from_iter(header.as_ref().err().map(|error| error.message().to_owned())),
             header: header.ok().flatten(),
-            version: ETCD_VERSION.to_owned(),
+            version: ETCD_RELEASE.to_owned(),
             // `etcdctl` divides by it.
             db_size: all.iter().map(|it| it.log_bytes).sum::<u64>().max(1) as i64,
             db_size_in_use: all.iter().map(|it| it.live_bytes).sum::<u64>() as i64,
@@ -95,6 +95,40 @@ impl Api {
             raft_applied_index: status.applied.0,
         };
         Answer { shard, ..Answer::of(&response) }
+    }
+
+    /// As in etcd, only the leader takes it.
+    pub async fn move_leader(&self, request: MoveLeaderRequest) -> Result<Answer, Status> {
+        if self.cluster.shards().len() > 1 {
+            return Err(Status::unimplemented(
+                "blindlog spreads the leaders of shards by itself; a keeper hands its own over at SIGTERM",
+            ));
+        }
+        let (cluster, keeper) =
+            (self.host.identity().cluster(), self.host.shards().values().next().cloned());
+        let leads = |id| {
+            let status = keeper.as_ref().map(|it| it.status()).unwrap_or_default();
+            let leader = status.leader.and_then(|it| status.membership.keeper(it));
+            leader.is_some_and(|it| member_id(&cluster, &it.name) == id)
+        };
+        let own = keeper.as_ref().filter(|_| leads(self.member_id()));
+        let own = own.ok_or_else(|| Status::failed_precondition("etcdserver: not leader"))?;
+        let membership = own.status().membership.clone();
+        let heir =
+            membership.places().find(|(_, it)| member_id(&cluster, &it.name) == request.target_id);
+        let (heir, _) =
+            heir.ok_or_else(|| Status::failed_precondition("etcdserver: bad leader transferee"))?;
+        let moving = async {
+            while !leads(request.target_id) {
+                // It does nothing while the heir is not fit to lead.
+                own.transfer_leadership(Some(heir));
+                tokio::time::sleep(cluster.tuning.election_timeout / 8).await;
+            }
+        };
+        let moved = tokio::time::timeout(cluster.tuning.request_timeout, moving).await;
+        moved
+            .map(|()| Answer::of(&MoveLeaderResponse::default()))
+            .map_err(|_| errors::unknown_outcome())
     }
 
     /// An empty transaction reads nothing but the revision.

@@ -25,7 +25,7 @@ use crate::quota::{CALL_WINDOW_BYTES, ConnectionQuota, client_id};
 use crate::receipt::Receipts;
 use crate::rights::{Caller, Need};
 use crate::tables::Tables;
-use crate::{Api, errors, operations, turns, watch};
+use crate::{Api, errors, gateway, gzip, operations, turns, watch};
 
 /// Room for a large token. As HTTP/2 counts them, with 32 bytes for each field.
 const METADATA_BYTES_MAX: usize = 32 << 10;
@@ -39,7 +39,7 @@ const ABANDONED_TIME: Duration = Duration::from_millis(500);
 
 pub struct Connection {
     pub api: Arc<Api>,
-    place: Place,
+    pub place: Place,
     pub caller: Caller,
     pub quota: ConnectionQuota,
     pub tables: Arc<Tables>,
@@ -50,6 +50,8 @@ pub struct Connection {
     first_call_at: OnceLock<Instant>,
     pub sending: Progress,
     receiving: Progress,
+    /// Opened by the first call in JSON.
+    pub gateway: tokio::sync::OnceCell<Arc<gateway::Gateway>>,
 }
 
 type Decoder = fn(Bytes) -> Result<records::Request, Status>;
@@ -63,6 +65,7 @@ enum Question {
     MemberList,
     Alarm,
     Status,
+    MoveLeader,
     Load,
 }
 
@@ -89,6 +92,7 @@ impl Connection {
             first_call_at: OnceLock::new(),
             sending,
             receiving,
+            gateway: Default::default(),
         })
     }
 
@@ -113,6 +117,9 @@ impl Connection {
     }
 
     pub async fn serve_call(self: Arc<Self>, call: http::Request<RecvStream>, mut to: Responder) {
+        if gateway::serves(&call) {
+            return gateway::http2::serve(self, call, to).await;
+        }
         let _entry = self.tables.entry();
         let is_watch = call.uri().path() == "/etcdserverpb.Watch/Watch";
         let reads_status = Fault::reads_status(&call);
@@ -212,7 +219,19 @@ impl Connection {
             let mut incoming = Incoming::begin(stream, &self.receiving).await?;
             let memory = quota.memory(incoming.length(), incoming.held_bytes_max());
             let memory = incoming.stream.gather_during(memory).await?;
-            Ok((incoming.finish(&self.receiving).await?, memory))
+            let is_compressed = incoming.is_compressed;
+            let message = incoming.finish(&self.receiving).await?;
+            if !is_compressed {
+                return Ok((message, memory));
+            }
+            drop(memory);
+            Box::pin(async {
+                let length = gzip::inflated_length(&message, grpc::MESSAGE_BYTES_MAX)?;
+                let memory = quota.memory(length.max(message.len()), message.len()).await?;
+                let inflating = async move { gzip::inflate(&message, length) };
+                Ok((api.large_calls.clone().run(inflating).await?, memory))
+            })
+            .await
         });
         api.closing.unless_late(arrival, || false).await
     }
@@ -262,6 +281,11 @@ impl Connection {
                 api.gate.check_again(caller, Need::Admission).and(alarms)
             }
             Question::Load => api.load(decode(message)?, caller, quota).await,
+            Question::MoveLeader => {
+                api.host.confirm_rights().await.map_err(errors::refused)?;
+                api.gate.check_again(caller, Need::Administration)?;
+                api.move_leader(decode(message)?).await
+            }
             Question::Status => {
                 api.gate.check(caller, Need::Administration).await?;
                 let status = api.status(quota).await;
@@ -284,7 +308,7 @@ fn check_metadata(call: &http::Request<RecvStream>) -> Result<(), Status> {
 }
 
 /// As HTTP/2 counts them.
-fn header_bytes(call: &http::Request<RecvStream>) -> usize {
+pub fn header_bytes(call: &http::Request<RecvStream>) -> usize {
     let fields = call.headers().iter().map(|(name, value)| name.as_str().len() + value.len() + 32);
     let (path, host) = (call.uri().path_and_query(), call.uri().authority());
     fields.sum::<usize>()
@@ -303,6 +327,7 @@ impl Method {
             "Cluster/MemberList" => Self::Cluster(Question::MemberList),
             "Maintenance/Alarm" => Self::Cluster(Question::Alarm),
             "Maintenance/Status" => Self::Cluster(Question::Status),
+            "Maintenance/MoveLeader" => Self::Cluster(Question::MoveLeader),
             "Loader/Load" => Self::Cluster(Question::Load),
             _ => return Err(errors::unsupported(path)),
         })

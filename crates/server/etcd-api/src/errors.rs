@@ -93,8 +93,24 @@ pub fn wanted(status: &Status) -> Option<store::Wanted> {
 }
 
 pub fn unsupported(what: &str) -> Status {
-    Status::unimplemented(format!(
-        "blindlog does not support {what:.200}; it supports KV (Range, RangeStream, Put, DeleteRange, \
-         Txn, Compact), Watch, Status, MemberList and listing alarms"
-    ))
+    let (service, method) =
+        what.trim_start_matches("/etcdserverpb.").split_once('/').unwrap_or_default();
+    let advice = match (service, method) {
+        ("Auth", _) => {
+            "rights go with certificates: see [[client]] in cluster.toml, and `blindlog cert`"
+        }
+        ("Cluster", _) => "use `blindlog replace`, `blindlog apply` or `blindlog rebalance`",
+        ("Maintenance", "Snapshot") => "use `blindlog backup`",
+        ("Maintenance", "Defragment") => {
+            "nodes free their space by themselves, as `blindlog status` shows"
+        }
+        ("Maintenance", "Hash" | "HashKV") => {
+            "nodes check their disks by themselves, and `blindlog status` shows any damage"
+        }
+        ("Maintenance", "Downgrade") => {
+            "a node can go back to the earlier release until `blindlog upgrade`"
+        }
+        _ => "its manual lists what it does in etcd-compatibility.md",
+    };
+    Status::unimplemented(format!("blindlog does not support {what:.200}; {advice}"))
 }

@@ -22,13 +22,14 @@ use tokio::time::{Instant, timeout};
 use tonic::Status;
 
 use crate::cork::Progress;
+use crate::gzip;
 use crate::inflow::Inflow;
 use crate::quota::CALL_WINDOW_BYTES;
 use crate::tables::{Piece, Tables};
 use crate::turns::Transfer;
 
 /// A flag for compression, and the message's length.
-const PREFIX_BYTES: usize = 5;
+pub const PREFIX_BYTES: usize = 5;
 /// Opens field 1 of a message, if that is a message too.
 const TAG: u8 = 1 << 3 | WireType::LengthDelimited as u8;
 /// As in etcd: a little above the largest write, so that one just over it gets the better error.
@@ -40,13 +41,14 @@ const SLICE_BYTES_MIN: usize = 4 << 10;
 /// A longer response is handed to the connection only as fast as the client takes it.
 const UNPACED_BYTES_MAX: usize = 64 << 10;
 /// How long a client may leave a message half sent or half read, with memory held for it.
-const STALL_TIMEOUT: Duration = Duration::from_secs(20);
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub type Responder = h2::server::SendResponse<Piece>;
 
 /// A request's message, of which the length is known.
 pub struct Incoming {
     pub stream: Inflow,
+    pub is_compressed: bool,
     length: usize,
     arrived: Bytes,
 }
@@ -57,11 +59,12 @@ impl Incoming {
         while arrived.len() < PREFIX_BYTES {
             arrived = [arrived, next_frame(&mut stream, receiving).await?].concat().into();
         }
+        let is_compressed = arrived[0] == 1;
         let length = take_prefix(&mut arrived, MESSAGE_BYTES_MAX)?;
         if arrived.len() < SLICE_BYTES_MIN {
             arrived = Bytes::copy_from_slice(&arrived);
         }
-        Ok(Self { stream, length, arrived })
+        Ok(Self { stream, is_compressed, length, arrived })
     }
 
     pub fn length(&self) -> usize {
@@ -109,10 +112,10 @@ impl Requests {
         let gathered = &gathered[..gathered.len().min(bytes_max)];
         let mut unread = Bytes::from([&self.arrived, gathered].concat());
         while unread.len() >= PREFIX_BYTES
-            && let Ok(length) = take_prefix(&mut unread, STREAMED_BYTES_MAX)
-            && length <= unread.len()
+            && let Ok(length) = take_prefix(&mut &unread[..], STREAMED_BYTES_MAX)
+            && PREFIX_BYTES + length <= unread.len()
         {
-            if is_such(unread.split_to(length)) {
+            if streamed_message(&unread.split_to(PREFIX_BYTES + length)).is_ok_and(&is_such) {
                 return true;
             }
         }
@@ -133,9 +136,7 @@ impl Requests {
             if self.arrived.len() >= PREFIX_BYTES {
                 let end = PREFIX_BYTES + take_prefix(&mut &self.arrived[..], STREAMED_BYTES_MAX)?;
                 if self.arrived.len() >= end {
-                    // A copy, since it may be kept for long.
-                    let message = self.arrived.split_to(end);
-                    return Ok(Some(Bytes::copy_from_slice(&message[PREFIX_BYTES..])));
+                    return streamed_message(&self.arrived.split_to(end)).map(Some);
                 }
             }
             match self.stream.next().await {
@@ -144,6 +145,14 @@ impl Requests {
                 _ => return Err(cut_short()),
             }
         }
+    }
+}
+
+/// A copy, since it may be kept for long.
+fn streamed_message(with_prefix: &[u8]) -> Result<Bytes, Status> {
+    match with_prefix.split_at(PREFIX_BYTES) {
+        ([0, ..], message) => Ok(Bytes::copy_from_slice(message)),
+        (_, message) => gzip::inflate(message, gzip::inflated_length(message, STREAMED_BYTES_MAX)?),
     }
 }
 
@@ -176,10 +185,18 @@ pub struct Outgoing {
 
 impl Outgoing {
     /// `None` if the client has gone.
-    pub fn begin(mut to: Responder, tables: &Arc<Tables>) -> Option<Self> {
+    pub fn begin(to: Responder, tables: &Arc<Tables>) -> Option<Self> {
         let mut opening = http::Response::new(());
         opening.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
-        Some(Self { stream: to.send_response(opening, false).ok()?, tables: tables.clone() })
+        Self::with_head(to, opening, tables)
+    }
+
+    pub fn with_head(
+        mut to: Responder,
+        head: http::Response<()>,
+        tables: &Arc<Tables>,
+    ) -> Option<Self> {
+        Some(Self { stream: to.send_response(head, false).ok()?, tables: tables.clone() })
     }
 
     /// Hands over one of many responses, only as fast as the client takes it. `None` if the client
@@ -218,11 +235,16 @@ impl Outgoing {
         _ = self.stream.send_trailers(trailers);
     }
 
+    /// For an answer that is not gRPC.
+    pub fn end_without_status(mut self) -> Option<()> {
+        self.stream.send_data(self.tables.piece(Bytes::new(), Bytes::new()), true).ok()
+    }
+
     fn queue(&mut self, front: Bytes, back: Bytes) -> Option<()> {
         self.stream.send_data(self.tables.piece(front, back), false).ok()
     }
 
-    async fn pace(&mut self, mut rest: Bytes, may_stall: impl Fn() -> bool) -> Option<()> {
+    pub async fn pace(&mut self, mut rest: Bytes, may_stall: impl Fn() -> bool) -> Option<()> {
         while !rest.is_empty() {
             let stream = &mut self.stream;
             stream.reserve_capacity(rest.len().min(UNPACED_BYTES_MAX));
@@ -295,9 +317,10 @@ fn take_prefix(arrived: &mut impl Buf, length_max: usize) -> Result<usize, Statu
     if flag > 1 {
         return Err(Status::internal("grpc: the request does not begin with a message's prefix"));
     }
-    if flag != 0 {
-        return Err(Status::unimplemented("blindlog: compressed requests are not supported"));
-    }
+    check_length(length, length_max)
+}
+
+pub fn check_length(length: usize, length_max: usize) -> Result<usize, Status> {
     if length > length_max {
         return Err(Status::resource_exhausted(format!(
             "grpc: received message larger than max ({length} vs. {length_max})"

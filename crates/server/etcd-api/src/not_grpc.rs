@@ -1,5 +1,5 @@
-//! Answers callers who do not speak gRPC. They go by the HTTP status, which for gRPC is 200 even
-//! when a call fails.
+//! Answers callers who speak neither gRPC nor to the gateway.
+//! They go by the HTTP status, which for gRPC is 200 even when a call fails.
 
 use std::io;
 use std::sync::Arc;
@@ -16,10 +16,10 @@ use crate::inflow::Inflow;
 use crate::pool::Grant;
 use crate::tables::Tables;
 
-const TEXT: &str = "text/plain; charset=utf-8";
-const ADVICE: &str = "Nothing was read or saved. This port serves only etcd's v3 gRPC API, over \
-                      HTTP/2 and TLS, and has no JSON gateway. Use etcdctl or an etcd client \
-                      library. Health checks and metrics are at the node's `monitor` address.";
+pub const TEXT: &str = "text/plain; charset=utf-8";
+const ADVICE: &str = "Nothing was read or saved. This port serves etcd's v3 API over TLS: gRPC, \
+                      JSON by POST to paths such as /v3/kv/put, and /health and /version. Metrics \
+                      are at the node's `monitor` address.";
 /// How long a caller may go on sending a request that has been refused.
 const DRAIN_TIME: Duration = Duration::from_secs(3);
 
@@ -44,6 +44,15 @@ impl Fault {
             Some(Self::ContentType)
         } else {
             (call.uri().path().bytes().filter(|&it| it == b'/').count() != 2).then_some(Self::Path)
+        }
+    }
+
+    /// For a request that the gateway does not serve.
+    pub fn of_http1(head: &http::request::Parts) -> Self {
+        match head.method {
+            Method::POST if head.uri.path().starts_with("/etcdserverpb.") => Self::Version,
+            Method::POST => Self::Path,
+            _ => Self::Method,
         }
     }
 
@@ -75,8 +84,6 @@ impl Fault {
         }
     }
 
-    /// Reads up to `request_bytes` afterwards: closing with bytes unread would reset the
-    /// connection, and the caller might never see the answer.
     pub async fn answer_http1(
         self,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
@@ -88,15 +95,12 @@ impl Fault {
              connection: close\r\n\r\n{text}",
             text.len()
         );
-        let exchange = async {
-            stream.write_all(answer.as_bytes()).await?;
-            stream.shutdown().await?;
-            tokio::io::copy(&mut stream.take(request_bytes), &mut tokio::io::sink()).await
-        };
-        tokio::time::timeout(DRAIN_TIME, exchange).await?.map(drop)
+        tokio::time::timeout(DRAIN_TIME, stream.write_all(answer.as_bytes())).await??;
+        stream.shutdown().await?;
+        drain_connection(stream, request_bytes).await
     }
 
-    fn explain(self) -> (StatusCode, String) {
+    pub fn explain(self) -> (StatusCode, String) {
         let (status, cause) = match self {
             Self::NoTls => (StatusCode::BAD_REQUEST, "it came without TLS"),
             Self::Version => (StatusCode::HTTP_VERSION_NOT_SUPPORTED, "it is not HTTP/2"),
@@ -109,6 +113,12 @@ impl Fault {
         };
         (status, format!("blindlog: this request is not gRPC: {cause}. {ADVICE}\n"))
     }
+}
+
+/// Closing with bytes unread would reset the connection, and the caller might never see the answer.
+pub async fn drain_connection(stream: impl AsyncRead + Unpin, bytes_max: u64) -> io::Result<()> {
+    let (mut rest, mut sink) = (stream.take(bytes_max), tokio::io::sink());
+    tokio::time::timeout(DRAIN_TIME, tokio::io::copy(&mut rest, &mut sink)).await?.map(drop)
 }
 
 /// A stream that is dropped while its request still arrives is reset, and curl then shows no answer.

@@ -65,6 +65,9 @@ const CLIENT_LONG_READ_BYTES: usize = 3 * LONG_READ.response_bytes;
 /// from the leader.
 const CLIENT_WRITE_RESPONSE_BYTES: usize = 144 * MIB;
 
+/// For the gateway's responses: the longest, beside its JSON.
+pub const CLIENT_JSON_BYTES: usize = 3 * LONG_READ.response_bytes;
+
 /// Threads that may wait for the disk, by the size of the read.
 const CLIENT_COLD_THREADS: usize = 128;
 const CLIENT_SHORT_THREADS: usize = 64;
@@ -105,6 +108,7 @@ pub struct KeeperQuota {
     short_reads: Pool,
     long_reads: Pool,
     chunks: Pool,
+    json: Pool,
     pub cold_threads: Pool,
     pub short_threads: Pool,
     /// For other keepers' long reads, whose responses they have set room aside for.
@@ -141,6 +145,7 @@ pub struct ConnectionQuota {
     pub long_reads: Room,
     /// Of ranges that are streamed, two for each.
     pub chunks: Room,
+    pub json: Room,
 }
 
 /// A certificate that is not admitted, such as a revoked one, takes nothing from those of its name that are.
@@ -173,6 +178,7 @@ impl KeeperQuota {
             short_reads: Pool::new(CLIENT_RESPONSE_BYTES),
             long_reads: Pool::new(CLIENT_LONG_READ_BYTES),
             chunks: Pool::new(CLIENT_RESPONSE_BYTES),
+            json: Pool::new(CLIENT_JSON_BYTES),
             cold_threads: Pool::new(CLIENT_COLD_THREADS),
             short_threads: Pool::new(CLIENT_SHORT_THREADS),
             long_threads: Pool::new(CLIENT_LONG_THREADS),
@@ -207,6 +213,7 @@ impl ConnectionQuota {
             short_reads: responses(&keeper.short_reads),
             long_reads: keeper.long_reads.room_up_to(client, CONNECTION_LONG_READ_BYTES),
             chunks: responses(&keeper.chunks),
+            json: keeper.json.room(client),
         }
     }
 

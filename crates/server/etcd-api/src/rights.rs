@@ -36,6 +36,7 @@ const DENIED_CONNECTION_LIFETIME: Duration = Duration::from_secs(10);
 const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Who is at the other end of a connection.
+#[derive(Clone)]
 pub struct Caller {
     pub proof: Proof,
     pub address: SocketAddr,

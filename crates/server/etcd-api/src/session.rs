@@ -27,12 +27,11 @@ use crate::connection::Connection;
 use crate::cork::{Cork, Progress};
 use crate::keepalive::{self, Stalled};
 use crate::key_life::KeyLife;
-use crate::not_grpc::{self, Fault};
 use crate::quota::{CALL_WINDOW_BYTES, CONNECTION_CALLS};
 use crate::receipt::Pinger;
 use crate::rights::Caller;
 use crate::tables::Piece;
-use crate::{Api, grpc, thread_share};
+use crate::{Api, gateway, not_grpc, thread_share};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -40,12 +39,12 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const BACKLOG_BYTES_MAX: usize = 256 << 10;
 
 /// Room for every call's window, so that calls waiting for memory cannot hold up the others.
-const CONNECTION_WINDOW_BYTES: usize = 2 * CONNECTION_CALLS * CALL_WINDOW_BYTES;
+pub const CONNECTION_WINDOW_BYTES: usize = 2 * CONNECTION_CALLS * CALL_WINDOW_BYTES;
 /// Up to this, a call that has too much metadata is told so. Clients learn it when they connect, and
 /// beyond it get only HTTP's 431.
 const HEADER_BYTES_MAX: u32 = 64 << 10;
 
-type Tls = tokio_rustls::server::TlsStream<net::Socket>;
+pub type Tls = tokio_rustls::server::TlsStream<net::Socket>;
 type Stream = Arc<Mutex<BufWriter<Tls>>>;
 
 /// A struct and not an `async` block: a connection's memory goes cold between its calls, and each
@@ -64,12 +63,20 @@ struct Session {
 pub async fn serve(
     api: Arc<Api>,
     place: Place,
-    tls: Tls,
+    mut tls: Tls,
     caller: Caller,
     round_trip: Duration,
 ) -> anyhow::Result<()> {
-    let opening = Session::open(api.clone(), place.clone(), tls, caller, round_trip);
-    let session = place.clone().run(opening).await?;
+    let (shared, own) = (api.clone(), place.clone());
+    let opening = async move {
+        let first_bytes =
+            timeout(HANDSHAKE_TIMEOUT, tls.fill_buf()).await.context("no handshake")??;
+        match not_grpc::is_http1(first_bytes) {
+            true => Box::pin(gateway::http1::serve(shared, own, tls, caller)).await.map(|()| None),
+            false => Session::open(shared, own, tls, caller, round_trip).await.map(Some),
+        }
+    };
+    let Some(session) = place.clone().run(opening).await? else { return Ok(()) };
     let (client, stream) = (session.connection.quota.client, session.stream.clone());
     let closed = place.clone().run(thread_share::in_turns(client, session)).await?;
     let tcp = socket(&stream).as_fd().try_clone_to_owned()?.into();
@@ -82,16 +89,10 @@ impl Session {
     async fn open(
         api: Arc<Api>,
         place: Place,
-        mut tls: Tls,
+        tls: Tls,
         caller: Caller,
         round_trip: Duration,
     ) -> anyhow::Result<Box<Self>> {
-        let first_bytes =
-            timeout(HANDSHAKE_TIMEOUT, tls.fill_buf()).await.context("no handshake")??;
-        if not_grpc::is_http1(first_bytes) {
-            Fault::Version.answer_http1(tls, grpc::MESSAGE_BYTES_MAX as u64).await?;
-            anyhow::bail!("it speaks HTTP/1");
-        }
         net::limit_backoff(&tls.get_ref().0, keepalive::VANISHED)?;
         net::limit_backlog(&tls.get_ref().0, BACKLOG_BYTES_MAX)?;
         let (sending, receiving) = (Progress::default(), Progress::default());
@@ -100,15 +101,7 @@ impl Session {
         let counted = keeps_its_key.then(|| key_life.clone());
         let cork = Cork::new(tls, sending.clone(), receiving.clone(), backlog.clone(), counted);
         let stream = cork.stream();
-        let http = h2::server::Builder::new()
-            .max_concurrent_streams(CONNECTION_CALLS as u32)
-            .initial_window_size(CALL_WINDOW_BYTES as u32)
-            .initial_connection_window_size(CONNECTION_WINDOW_BYTES as u32)
-            .max_send_buffer_size(CALL_WINDOW_BYTES)
-            .max_header_list_size(HEADER_BYTES_MAX)
-            // After a stall, a client may give up all its calls before we have seen them.
-            .max_pending_accept_reset_streams(4 * CONNECTION_CALLS)
-            .handshake(cork);
+        let http = http_settings().handshake(cork);
         let mut http = timeout(HANDSHAKE_TIMEOUT, http).await.context("no handshake")??;
         let pings = http.ping_pong().expect("taken once");
         let connection = Connection::new(api, place, caller, sending, receiving);
@@ -165,6 +158,19 @@ impl Future for Session {
             }
         }
     }
+}
+
+pub fn http_settings() -> h2::server::Builder {
+    let mut settings = h2::server::Builder::new();
+    settings
+        .max_concurrent_streams(CONNECTION_CALLS as u32)
+        .initial_window_size(CALL_WINDOW_BYTES as u32)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES as u32)
+        .max_send_buffer_size(CALL_WINDOW_BYTES)
+        .max_header_list_size(HEADER_BYTES_MAX)
+        // After a stall, a client may give up all its calls before we have seen them.
+        .max_pending_accept_reset_streams(4 * CONNECTION_CALLS);
+    settings
 }
 
 async fn until_closing(connection: Arc<Connection>, key_life: Arc<KeyLife>) {

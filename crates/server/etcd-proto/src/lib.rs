@@ -4,3 +4,10 @@
 //! implements `Debug`, so none can end up in a log by accident.
 
 tonic::include_proto!("etcdserverpb");
+
+#[allow(clippy::all, reason = "it is generated")]
+mod json {
+    use super::*;
+
+    include!(concat!(env!("OUT_DIR"), "/etcdserverpb.serde.rs"));
+}

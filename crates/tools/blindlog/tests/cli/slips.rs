@@ -18,17 +18,17 @@ fn a_request_that_is_not_grpc_fails_and_is_told_why() {
     let (json, method) = (r#"-d {"key":"aw==","value":"dg=="}"#, "/etcdserverpb.KV/Put");
     let mislabelled = format!("{json} -H content-type:application/grpc");
     for (flags, path, cause, code) in [
-        (json, "/v3/kv/put", "content type", "415"),
+        (json, "/v3/kv/save", "content type", "415"),
         (json, method, "content type", "415"),
         (&format!("{mislabelled}-web"), method, "content type", "415"),
         (&mislabelled, "/v3/kv/put", "path", "404"),
         (&mislabelled, method, "body", "400"),
         (&mislabelled, "/v3/put", "path", "404"),
         (&format!("{json} -X PUT"), "/v2/keys/k", "method", "405"),
-        ("", "/health", "method", "405"),
+        ("", "/v3/kv/put", "method", "405"),
         ("--head", "/", "", "405"),
-        (&format!("{json} --http1.1"), "/v3/kv/put", "HTTP/2", "505"),
-        (&format!("{json} --http1.1 --no-alpn"), "/v3/kv/put", "HTTP/2", "505"),
+        (&format!("{json} --http1.1"), method, "HTTP/2", "505"),
+        (&format!("{json} --http1.1 --no-alpn"), "/v3/kv/save", "path", "404"),
     ] {
         let said = curl(flags, &format!("https://127.0.0.1:{}{path}", site.base_port));
         assert!(said.contains(cause) && said.ends_with(code), "{flags} {path}: {said}");

@@ -1,0 +1,62 @@
+//! A connection that speaks HTTP/1, and so can only be for the gateway.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use http_body_util::combinators::UnsyncBoxBody;
+use http_body_util::{BodyExt, StreamBody};
+use hyper::body::{Frame, Incoming};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use reactors::Place;
+
+use super::Gateway;
+use crate::rights::Caller;
+use crate::session::Tls;
+use crate::{Api, keepalive, not_grpc};
+
+pub async fn serve(
+    api: Arc<Api>,
+    place: Place,
+    mut tls: Tls,
+    caller: Caller,
+) -> anyhow::Result<()> {
+    net::notice_vanishing(&tls.get_ref().0)?;
+    let gateway = Gateway::open(api.clone(), place, caller).await;
+    let service = hyper::service::service_fn(|request| respond(gateway.clone(), request));
+    let http = hyper::server::conn::http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(keepalive::VANISHED)
+        .max_buf_size(crate::quota::CALL_WINDOW_BYTES)
+        .serve_connection(TokioIo::new(&mut tls), service);
+    let serving = async {
+        let mut http = pin!(http);
+        tokio::select! {
+            ended = &mut http => return ended,
+            () = api.until_closing() => http.as_mut().graceful_shutdown(),
+        }
+        http.await
+    };
+    let caller = &gateway.connection.caller;
+    tokio::select! {
+        ended = serving => ended?,
+        () = api.closing.until_over() => return Ok(()),
+        () = api.gate.until_shut_out(caller) => {
+            net::reset_on_close(&tls.get_ref().0)?;
+            anyhow::bail!("its certificate no longer counts")
+        }
+        error = api.host.identity().distrusts(&caller.proof) => return Err(error.into()),
+    }
+    Ok(not_grpc::drain_connection(tls, u64::MAX).await?)
+}
+
+async fn respond(
+    gateway: Arc<Gateway>,
+    request: http::Request<Incoming>,
+) -> Result<http::Response<UnsyncBoxBody<Bytes, Infallible>>, Infallible> {
+    let (head, body) = request.into_parts();
+    let answer = gateway.answer(head, body.into_data_stream()).await;
+    Ok(answer.map(|body| StreamBody::new(body.map(Frame::data).map(Ok)).boxed_unsync()))
+}

@@ -1,0 +1,127 @@
+//! The gateway's paths, and how each turns JSON into gRPC's messages and back.
+
+use bytes::{BufMut, Bytes};
+use etcd_proto::*;
+use prost::Message;
+use records::Rejection;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use tonic::Status;
+
+use crate::{errors, grpc};
+
+/// With gRPC's prefix.
+pub const EMPTY_MESSAGE: Bytes = Bytes::from_static(&[0; 5]);
+/// Objects and their members. One can take 700 bytes once decoded, and an operation has up to ten.
+const ITEMS_MAX: usize = 300_000;
+
+pub struct Method {
+    paths: &'static [&'static str],
+    pub grpc: &'static str,
+    pub is_stream: bool,
+    encode: fn(&[u8]) -> serde_json::Result<Vec<Vec<u8>>>,
+    decode: fn(Bytes, &mut Vec<u8>) -> Result<(), Status>,
+}
+
+static METHODS: &[Method] = &[
+    unary::<RangeRequest, RangeResponse>(&["kv/range"], "KV/Range"),
+    unary::<PutRequest, PutResponse>(&["kv/put"], "KV/Put"),
+    unary::<DeleteRangeRequest, DeleteRangeResponse>(&["kv/deleterange"], "KV/DeleteRange"),
+    unary::<TxnRequest, TxnResponse>(&["kv/txn"], "KV/Txn"),
+    unary::<CompactionRequest, CompactionResponse>(&["kv/compaction"], "KV/Compact"),
+    streamed::<WatchRequest, WatchResponse>(&["watch"], "Watch/Watch"),
+    unary::<MemberListRequest, MemberListResponse>(&["cluster/member/list"], "Cluster/MemberList"),
+    unary::<AlarmRequest, AlarmResponse>(&["maintenance/alarm"], "Maintenance/Alarm"),
+    unary::<StatusRequest, StatusResponse>(&["maintenance/status"], "Maintenance/Status"),
+    unary::<MoveLeaderRequest, MoveLeaderResponse>(
+        &["maintenance/transfer-leadership"],
+        "Maintenance/MoveLeader",
+    ),
+];
+
+impl Method {
+    pub fn at(path: &str) -> Option<&'static Self> {
+        let rest = ["/v3/", "/v3beta/", "/v3alpha/"].iter().find_map(|it| path.strip_prefix(it))?;
+        METHODS.iter().find(|it| it.paths.contains(&rest))
+    }
+
+    /// The body of the gRPC call.
+    pub fn requests(&self, json: &[u8]) -> Result<Bytes, Status> {
+        if json.iter().filter(|&&it| matches!(it, b'{' | b'[' | b',')).count() > ITEMS_MAX {
+            return Err(too_large());
+        }
+        let json = json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(json);
+        let unreadable = |why: &dyn std::fmt::Display| {
+            Status::invalid_argument(format!(
+                "blindlog: cannot read the JSON, in which keys and values are base64: {:.300}",
+                why.to_string()
+            ))
+        };
+        let messages = (self.encode)(json).map_err(|error| unreadable(&error))?;
+        match messages.len() {
+            0 => return Ok(EMPTY_MESSAGE),
+            2.. if !self.is_stream => return Err(unreadable(&"this path takes one object")),
+            _ => {}
+        }
+        let mut body = Vec::new();
+        for message in messages {
+            body.put_u8(0);
+            body.put_u32(u32::try_from(message.len()).expect("its text was bounded"));
+            body.extend(message);
+        }
+        Ok(body.into())
+    }
+
+    /// In a stream, each is a line.
+    pub fn response(&self, message: Bytes) -> Result<Bytes, Status> {
+        let (before, after) = if self.is_stream { ("{\"result\":", "}\n") } else { ("", "") };
+        let mut json = Vec::with_capacity(message.len() * 3 / 2);
+        json.extend(before.bytes());
+        (self.decode)(message, &mut json)?;
+        json.extend(after.bytes());
+        Ok(json.into())
+    }
+}
+
+pub fn too_large() -> Status {
+    errors::rejected(Rejection::RequestTooLarge)
+}
+
+/// In the JSON of protocol buffers, a field that is null counts as left out.
+fn without_nulls(json: Value) -> Value {
+    match json {
+        Value::Array(items) => items.into_iter().map(without_nulls).collect(),
+        Value::Object(fields) => {
+            let given = fields.into_iter().filter(|(_, it)| !it.is_null());
+            given.map(|(name, it)| (name, without_nulls(it))).collect()
+        }
+        other => other,
+    }
+}
+
+const fn unary<In: Message + DeserializeOwned, Out: Message + Default + Serialize>(
+    paths: &'static [&'static str],
+    grpc: &'static str,
+) -> Method {
+    Method {
+        paths,
+        grpc,
+        is_stream: false,
+        encode: |json| {
+            let requests = serde_json::Deserializer::from_slice(json).into_iter();
+            requests.map(|it| Ok(In::deserialize(without_nulls(it?))?.encode_to_vec())).collect()
+        },
+        decode: |message, json| {
+            serde_json::to_writer(json, &grpc::decode::<Out>(message)?)
+                .map_err(|it| Status::internal(it.to_string()))
+        },
+    }
+}
+
+const fn streamed<In: Message + DeserializeOwned, Out: Message + Default + Serialize>(
+    paths: &'static [&'static str],
+    grpc: &'static str,
+) -> Method {
+    Method { is_stream: true, ..unary::<In, Out>(paths, grpc) }
+}

@@ -1,0 +1,131 @@
+//! A [`Gateway`] has both ends of a gRPC connection in memory, which stands for one caller's.
+
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes, BytesMut};
+use futures_util::{Stream, stream};
+use http::header::{CONTENT_TYPE, TE};
+use http::{HeaderMap, Request};
+use reactors::Place;
+use tokio::io::DuplexStream;
+use tokio::task::JoinSet;
+use tonic::{Code, Status};
+
+use crate::connection::Connection;
+use crate::cork::Progress;
+use crate::errors::unknown_outcome;
+use crate::grpc::PREFIX_BYTES;
+use crate::keepalive::Pings;
+use crate::pool::Grant;
+use crate::quota::{CALL_WINDOW_BYTES, CLIENT_JSON_BYTES};
+use crate::receipt::Pinger;
+use crate::rights::Caller;
+use crate::{Api, session, thread_share};
+
+pub struct Gateway {
+    pub(super) connection: Arc<Connection>,
+    calls: h2::client::SendRequest<Bytes>,
+    _ends: JoinSet<anyhow::Result<()>>,
+}
+
+impl Gateway {
+    pub async fn open(api: Arc<Api>, place: Place, caller: Caller) -> Arc<Self> {
+        let thread = place.own_thread().clone();
+        let connection =
+            Connection::new(api, place, caller, Progress::default(), Progress::default());
+        let (near, far) = tokio::io::duplex(CALL_WINDOW_BYTES);
+        let opening = h2::client::Builder::new()
+            .initial_window_size(CALL_WINDOW_BYTES as u32)
+            .initial_connection_window_size(session::CONNECTION_WINDOW_BYTES as u32)
+            .handshake(near);
+        let (calls, near) = opening.await.expect("it only writes to the pipe");
+        let mut ends = JoinSet::new();
+        ends.spawn_on(async { Ok(near.await?) }, &thread);
+        ends.spawn_on(serve(connection.clone(), far), &thread);
+        Arc::new(Self { connection, calls, _ends: ends })
+    }
+
+    /// Each response comes with room for itself and its JSON.
+    pub(super) async fn call(
+        &self,
+        method: &str,
+        metadata: HeaderMap,
+        requests: Bytes,
+    ) -> Result<impl Stream<Item = Result<(Bytes, Grant), Status>> + use<>, Status> {
+        let unread = self.connection.quota.unread(CALL_WINDOW_BYTES)?;
+        let head = Request::post(format!("http://gateway/etcdserverpb.{method}"));
+        let head = head.header(CONTENT_TYPE, "application/grpc").header(TE, "trailers");
+        let mut head = head.body(()).expect("the headers are constant");
+        head.headers_mut().extend(metadata);
+        let calling = async {
+            let (response, mut body) =
+                self.calls.clone().ready().await?.send_request(head, false)?;
+            body.send_data(requests, true)?;
+            response.await
+        };
+        let (head, body) = calling.await.map_err(|_| unknown_outcome())?.into_parts();
+        check(&head.headers)?;
+        let state = (body, BytesMut::new(), self.connection.clone(), unread);
+        Ok(stream::try_unfold(state, |(mut body, mut arrived, connection, unread)| async move {
+            if !fill(&mut body, &mut arrived, PREFIX_BYTES).await? {
+                let trailers = body.trailers().await.ok().flatten().ok_or_else(unknown_outcome)?;
+                return check(&trailers).map(|()| None);
+            }
+            let (_, length) = (arrived.get_u8(), arrived.get_u32() as usize);
+            // It may not fail: the answer can be that of a write.
+            let room = connection.quota.json.wait((3 * length).min(CLIENT_JSON_BYTES)).await;
+            if !fill(&mut body, &mut arrived, length).await? {
+                return Err(unknown_outcome());
+            }
+            // A copy, or a long watch would keep the buffer of its largest response.
+            let rest = BytesMut::from(&arrived.split_off(length)[..]);
+            Ok(Some(((arrived.freeze(), room), (body, rest, connection, unread))))
+        }))
+    }
+}
+
+async fn serve(connection: Arc<Connection>, pipe: DuplexStream) -> anyhow::Result<()> {
+    let mut http = session::http_settings().handshake(pipe).await?;
+    let pings = http.ping_pong().expect("taken once");
+    let mut pinger = Pinger::new(pings, &connection.receipts, &connection.is_open);
+    let pinging = async {
+        loop {
+            pinger.until_wanted().await;
+            pinger.round_trip().await?;
+        }
+    };
+    let serving = async {
+        while let Some((call, to)) = http.accept().await.transpose()? {
+            if let Some(to) = connection.screen(&call, to) {
+                let call = Box::pin(connection.clone().serve_call(call, to));
+                tokio::spawn(thread_share::in_turns(connection.quota.client, call));
+            }
+        }
+        Ok(())
+    };
+    tokio::select! {
+        biased;
+        ended = pinging => ended,
+        ended = serving => ended,
+    }
+}
+
+/// False if the call ends before so many bytes have arrived.
+async fn fill(
+    body: &mut h2::RecvStream,
+    arrived: &mut BytesMut,
+    bytes: usize,
+) -> Result<bool, Status> {
+    arrived.reserve(bytes.saturating_sub(arrived.len()));
+    while arrived.len() < bytes {
+        let Some(piece) = body.data().await else { return Ok(false) };
+        let piece = piece.map_err(|_| unknown_outcome())?;
+        _ = body.flow_control().release_capacity(piece.len());
+        arrived.extend_from_slice(&piece);
+    }
+    Ok(true)
+}
+
+fn check(headers: &HeaderMap) -> Result<(), Status> {
+    Status::from_header_map(headers).filter(|it| it.code() != Code::Ok).map_or(Ok(()), Err)
+}

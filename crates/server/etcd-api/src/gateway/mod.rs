@@ -21,7 +21,7 @@ use tokio::time::timeout;
 use tonic::{Code, Status};
 
 use crate::cluster::ETCD_RELEASE;
-use crate::grpc::{STALL_TIMEOUT, holding};
+use crate::grpc::{MESSAGE_BYTES_MAX, STALL_TIMEOUT, holding};
 use crate::not_grpc::{self, Fault};
 use crate::pool::Grant;
 use crate::quota::SMALL_BYTES_MAX;
@@ -107,7 +107,9 @@ impl Gateway {
             timeout(STALL_TIMEOUT, body.try_next()).await.map_err(|_| cut_short())??
         {
             // Base64 adds a third, and names and spaces some more.
-            if json.len() + piece.len() > 2 * crate::grpc::MESSAGE_BYTES_MAX {
+            if json.len() + piece.len()
+                > 2 * self.connection.api.txn_limits().bytes.max(MESSAGE_BYTES_MAX)
+            {
                 return Err(methods::too_large());
             }
             // The text, and the message that is made of it.

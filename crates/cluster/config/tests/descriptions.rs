@@ -67,7 +67,7 @@ fn a_mistake_is_reported_at_its_line_of_the_description() {
         (&[("company = \"Cirrus\"", "")], &["provider-c"], "which company runs it"),
         (&[("Cirrus", " ")], &["provider-c"], "which company runs it"),
         (&[("c1.example.net", "B1.example.net.")], &["b1.example", "B1.example"], "the machine"),
-        (&[("prescription/\"]", "patient/*/x/\"]")], &["pharmacy"], "a `read` right with `*`"),
+        (&[("prescription/\"]", "patient/*x/\"]")], &["pharmacy"], "a `read` right with `*`"),
         (&[("# shards = 12", "shards = 99999")], &[], "use at most 1024"),
         (
             &[("# shards", "shards"), ("keepers = [", "#"), ("keepers = [", "#")],

@@ -5,6 +5,7 @@
 //! A write is never answered with DEADLINE_EXCEEDED or CANCELLED, which would make a stock client
 //! send it again.
 
+mod administration;
 mod admission;
 mod answer;
 mod arrivals;
@@ -17,7 +18,9 @@ mod cork;
 mod deletion;
 mod errors;
 mod fetching;
+mod gateway;
 mod grpc;
+mod gzip;
 mod importer;
 mod inflow;
 mod keepalive;

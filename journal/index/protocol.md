@@ -22,4 +22,5 @@
 - [client-rights](../client-rights.md): keeping rights in a file that also goes to the providers.
 - [certificates](../certificates.md): changing them under load without breaking a link.
 - [stranded-slot](../stranded-slot.md): a slot commits only once it is secured.
+- [six-votes](../six-votes.md): one vote more in place of a second round, so that no one standby sets the latency.
 - [request-ids](../request-ids.md): 24 million remembered writes, with no lookup and no row for each.

@@ -253,9 +253,8 @@ impl Trial<'_> {
                 while term.accept(id, machine).is_some() {}
                 while term.backfill(id, machine, &self.world.acknowledged).is_some() {}
             }
-            // If slot 0 needs the second round, the first veterans are named in a third.
-            for id in self.reach.ids().chain(self.reach.ids()) {
-                while term.announce(id, &mut machines[id.index()]).is_some() {}
+            while self.reach.ids().any(|id| term.announce(id, &mut machines[id.index()]).is_some())
+            {
             }
             self.outlook.note(Event::CouldNotCommit, !term.is_serving());
         }

@@ -270,11 +270,13 @@ impl Term {
 
     /// The shares of a locally secured slot all leave before any is answered. Here they leave one by
     /// one, so the last would otherwise always bring the word that a quorum has theirs.
+    /// The leader does not send that word again, so a successor, which must commit, is left alone.
     fn before_dispersal(&self, slot: Slot, mut request: Request) -> Request {
         let by_copies = |by: Standbys| by.end(self.first_secured).max(by.end(self.backed_up));
         if let Request::Accept(_, accept) = &mut request
             && (by_copies(Standbys::Remote)..by_copies(Standbys::Any)).contains(&slot)
             && slot >= self.leader.committed()
+            && self.leader.ballot().number <= self.setup.size.terms
         {
             let mut watermarks = *accept.watermarks.unverified();
             watermarks.secured.firm_end = watermarks.secured.firm_end.min(slot);

@@ -338,7 +338,9 @@ fn a_site_with_two_acceptors_is_lost_while_the_leaders_neighbour_is_the_backup()
 fn a_keeper_loses_an_unsynced_copy_and_then_the_other_crashes_with_an_acceptor() {
     for is_leader_first in [false, true] {
         let mut story = serving();
-        let (leader, [backup, _]) = (Node::Keeper(story.leader()), story.standbys());
+        let (leader, [backup, other]) = (Node::Keeper(story.leader()), story.standbys());
+        // It would be sent a third copy while the backup lags.
+        story.cut_the_leader_from(&[other], 100 * MS);
         let [first, second] = if is_leader_first { [leader, backup] } else { [backup, leader] };
         let until = story.world.cx.now + 100 * MS;
         story.world.machine(first).0.syncs_stalled_until = until;

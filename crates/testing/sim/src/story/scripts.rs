@@ -73,14 +73,17 @@ fn a_standby_that_is_fed_writes_as_fast_as_the_backup() {
     story.require_service("the first start");
     story.wait(5000 * MS);
     let leader = usize::from(story.leader().0);
-    for _ in 0..100 {
-        let put = crate::oracle::Operation::Put { key: 0, bytes: 4000 };
+    for key in 0..100 {
+        let put = crate::oracle::Operation::Put { key, bytes: 4000 };
         story.world.keepers[leader].call(Some(put), &mut story.world.cx);
         story.wait(4 * MS);
     }
+    let end = story.world.cx.oracle.votes.end();
     story.wait(100 * MS);
     let unwritten = story.world.keepers.iter().map(|host| host.usage().unwrap().unwritten_bytes);
     assert_eq!(unwritten.max(), Some(0));
+    let applied = story.world.keepers.iter().map(|host| host.snapshot().unwrap().applied());
+    assert!(applied.min() >= Some(end));
 }
 
 #[test]

@@ -1,12 +1,13 @@
 //! The calling end: a keeper's link to another node, and an administrator's single request.
 
 use std::collections::HashSet;
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use config::{Cluster, Node, Role};
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use membership::View;
 use paxos::{Member, Sharing};
 use reactors::Place;
@@ -20,6 +21,7 @@ use wire::Message;
 
 use crate::allowance::Allowance;
 use crate::cert_identity::CertIdentity;
+use crate::growth::{self, Growth, Notice};
 use crate::hello::{self, Part, Purpose, Topic};
 use crate::link::{self, End, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Stream};
 use crate::node_verifier::no_name;
@@ -39,6 +41,8 @@ const BRIEF_LINK: Duration = Duration::from_secs(1);
 const COSTLY_CALL_INTERVAL: Duration = Duration::from_secs(1);
 /// Three round trips, with room to spare. A slower attempt goes on, but another begins beside it.
 const HANDSHAKE_PATIENCE: Duration = Duration::from_millis(750);
+/// After a stream could not be added to a link.
+const GROWTH_PAUSE: Duration = Duration::from_secs(5);
 /// Different reasons logged for one outage. Behind a proxy, two may alternate with every attempt.
 const COMPLAINTS_MAX: usize = 8;
 
@@ -121,13 +125,14 @@ async fn redial<In: Message>(
         })
         .await
         {
-            Ok((streams, _)) => {
+            Ok(Connected { id, streams, .. }) => {
                 if !is_quiet {
                     tracing::info!("connected to {name}");
                 }
                 complaints.clear();
                 let opened = Instant::now();
-                let link = Link::open(&identity, End::Caller, name, &outbox);
+                let growth = Growth::new(peer.role, topic);
+                let link = Link::open(&identity, End::Caller, name, &outbox, &growth);
                 on_event(Event::Connected);
                 let deliver = |frame| {
                     on_event(Event::Message(wire::decode(frame)?));
@@ -140,6 +145,7 @@ async fn redial<In: Message>(
                     biased;
                     error = identity.view.until_broken(is_there) => error,
                     error = link.run(&place, streams, deliver) => error,
+                    never = grow(&identity, (peer.role, &member), id, count, &growth) => match never {},
                 };
                 on_event(Event::Disconnected);
                 if !is_quiet {
@@ -179,25 +185,25 @@ pub fn streams_of_link(cluster: &Cluster, role: Role, topic: Topic) -> u8 {
     }
 }
 
-/// Also returns the peer's life.
+pub(crate) struct Connected {
+    id: u64,
+    streams: Vec<Stream>,
+    /// The peer's.
+    pub life: Option<u64>,
+}
+
 pub(crate) async fn connect(
     identity: &Identity,
     view: &Arc<View>,
     role: Role,
     peer: &Member,
     topic: Topic,
-) -> Result<(Vec<Stream>, Option<u64>)> {
+) -> Result<Connected> {
     let count = streams_of_link(view.latest(), role, topic);
     let (link, life) = (rand::random(), view.life());
-    let calls = (0..count).map(async |index| {
+    let calls = (0..count).map(|index| {
         let purpose = Purpose::Link(Part { link, index, count, topic, life });
-        let (tls, view, peer) =
-            (identity.keyring.now().dialing.clone(), view.clone(), peer.clone());
-        let allowance = identity.allowance_of(role, peer.id);
-        let calling = async move { call(tls, &view, role, &peer, purpose).await };
-        let calling = identity.calling_place().run(metered(allowance, calling));
-        // A call that is held back for a debt cannot see to its own deadline.
-        timeout(HANDSHAKE_TIMEOUT, calling).await.unwrap_or(Err(Error::Silent))
+        open_stream(identity, view.clone(), (role, peer), purpose)
     });
     let outcome = try_join_all(calls).await;
     identity.note_outcome(role, peer.id, &outcome);
@@ -205,7 +211,52 @@ pub(crate) async fn connect(
     let life = answers.iter().find_map(Value::as_u64);
     identity.note_life(peer.id, life);
     lives::check(&identity.view(), life)?;
-    Ok((streams, life))
+    Ok(Connected { id: link, streams, life })
+}
+
+/// Opens the streams that a link of `count` comes to want. One that fails does not harm the link.
+async fn grow(
+    identity: &Identity,
+    peer: (Role, &Member),
+    link: u64,
+    mut count: u8,
+    growth: &Growth,
+) -> Infallible {
+    let (mut numbers, mut has_complained, name) = (0.., false, &peer.1.name);
+    let add = async |number| {
+        let (held, purpose) = (growth::descriptors()?, Purpose::Stream { link, number });
+        let (stream, _) = open_stream(identity, identity.view(), peer, purpose).await?;
+        growth.arrive(number, stream, held);
+        growth.say(Notice::Add(number));
+        Ok::<_, Error>(())
+    };
+    loop {
+        let missing = growth.wanted_beyond(count).await - count;
+        let outcomes = join_all(numbers.by_ref().take(missing.into()).map(|it| add(it))).await;
+        count += outcomes.iter().flatten().count() as u8;
+        let Some(error) = outcomes.into_iter().find_map(Result::err) else {
+            tracing::info!("a link to {name} has grown to {count} streams");
+            continue;
+        };
+        if !std::mem::replace(&mut has_complained, true) {
+            tracing::warn!("cannot add a stream to the link to {name}: {error}");
+        }
+        tokio::time::sleep(GROWTH_PAUSE).await;
+    }
+}
+
+async fn open_stream(
+    identity: &Identity,
+    view: Arc<View>,
+    (role, peer): (Role, &Member),
+    purpose: Purpose,
+) -> Result<(Stream, Value)> {
+    let (tls, peer) = (identity.keyring.now().dialing.clone(), peer.clone());
+    let allowance = identity.allowance_of(role, peer.id);
+    let calling = async move { call(tls, &view, role, &peer, purpose).await };
+    let calling = identity.calling_place().run(metered(allowance, calling));
+    // A call that is held back for a debt cannot see to its own deadline.
+    timeout(HANDSHAKE_TIMEOUT, calling).await.unwrap_or(Err(Error::Silent))
 }
 
 async fn metered<T>(allowance: Option<Arc<Allowance>>, call: impl Future<Output = T>) -> T {

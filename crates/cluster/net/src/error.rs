@@ -61,6 +61,10 @@ pub enum Error {
     NotServing { name: String, shard: paxos::ShardId },
     #[error("too many connections of callers that are not keepers")]
     Crowded,
+    #[error("too few descriptors are free for another stream; raise the limit on open files")]
+    FewDescriptors,
+    #[error("the link that the stream was for has ended")]
+    UnknownLink,
     #[error("the peer does not answer")]
     Silent,
     #[error("the peer reads too slowly, and its queue is full")]

@@ -35,6 +35,8 @@ pub enum Purpose {
     Status,
     /// Answered with the listener's life, or null. Unless the two differ, messages follow both ways.
     Link(Part),
+    /// One more connection for the caller's open link. See [`crate::growth`].
+    Stream { link: u64, number: u32 },
     /// From an administrator to a keeper. Answered once it has been carried out.
     Request(Value),
     /// From a keeper to an acceptor. Answered, for each, with whether a commit has abandoned it.

@@ -11,6 +11,7 @@
 //!   node hears of it.
 //!
 //! A link loses messages when its connection breaks, and never duplicates or reorders them.
+//! It takes on more TCP connections when one cannot carry its load.
 
 mod allowance;
 mod backlog;
@@ -22,6 +23,7 @@ mod dial;
 mod dismissal;
 mod error;
 mod frame;
+mod growth;
 mod hedge;
 mod hello;
 mod identity;
@@ -43,6 +45,7 @@ mod silence;
 mod stripes;
 mod tls;
 mod view;
+mod width;
 
 pub use allowance::{is_turn_over, read_until};
 pub use backlog::{is_draining, leave_to_kernel, limit_backlog};

@@ -5,7 +5,7 @@ use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::stream::FuturesUnordered;
@@ -19,12 +19,14 @@ use tokio::net::TcpStream;
 
 use crate::allowance::{self, Allowance, DELIVERY_TIME, TakingTurns};
 use crate::frame::{self, Frame};
+use crate::growth::{Growth, Notice};
 use crate::keyring::Proof;
 use crate::loss::LossMonitor;
 use crate::outbox::{Opened, Outbox};
 use crate::port::Buffered;
 use crate::renewal::{Challenge, is_renewal};
 use crate::tls::Credentials;
+use crate::width::{STREAMS_MAX, Width};
 use crate::{Error, Identity, Result, limit_backoff, lives, stripes};
 
 pub type Socket = TakingTurns<Buffered>;
@@ -68,6 +70,10 @@ pub struct Link<'a> {
     end: End,
     /// One for each stream: the peer may have renewed its certificate between two of them.
     proofs: Mutex<Vec<Proof>>,
+    /// With second descriptors, since the tasks that read and write own the streams. Without one to
+    /// spare, a stream goes unwatched.
+    monitors: Mutex<Vec<Option<(LossMonitor, OwnedFd)>>>,
+    growth: &'a Growth,
     outbox: Opened<'a>,
     /// Only an acceptor has one.
     allowance: Option<&'a Allowance>,
@@ -76,13 +82,15 @@ pub struct Link<'a> {
 
 impl<'a> Link<'a> {
     /// From here on, what is sent to `outbox` is kept for `peer`, whose identity has been checked.
-    pub fn open(identity: &'a Identity, end: End, peer: &str, outbox: &'a Outbox) -> Self {
+    pub fn open(identity: &'a Identity, end: End, peer: &str, outbox: &'a Outbox, growth: &'a Growth) -> Self {
         let cluster = identity.cluster();
         let delay = cluster.node(peer).map(|peer| cluster.injected_delay(&identity.node, peer));
         Self {
             identity,
             end,
             proofs: Mutex::default(),
+            monitors: Mutex::default(),
+            growth,
             outbox: outbox.open(delay.unwrap_or_default()),
             allowance: outbox.allowance(),
             silent_intervals: AtomicU32::new(0),
@@ -97,16 +105,11 @@ impl<'a> Link<'a> {
         streams: Vec<Stream>,
         deliver: impl FnMut(Bytes) -> Result<()> + Send,
     ) -> Error {
-        let proofs = streams.iter().map(|stream| Proof::of_peer(stream.get_ref().1));
-        *self.proofs.lock() =
-            proofs.collect::<Result<_>>().expect("their badges have been checked");
+        streams.iter().for_each(|stream| self.watch(stream));
         let challenge = Challenge::of(&streams).expect("their handshakes are over");
-        // Second descriptors, since the tasks that read and write own the streams. Without one to spare,
-        // a stream goes unwatched.
-        let sockets = streams.iter().map(|stream| stream.get_ref().0);
-        let sockets = sockets.flat_map(|socket| socket.as_fd().try_clone_to_owned());
-        let monitors = sockets.map(|socket| (LossMonitor::default(), socket)).collect();
-        let (reader, writer, tasks) = stripes::split(streams, place);
+        let count = streams.len();
+        self.growth.want(count as u8);
+        let (reader, writer, failures) = stripes::split(streams, place);
         let fails = |result: Result<Infallible>| result.unwrap_err();
         let read = self.read(reader, &challenge, deliver).map(fails);
         let read = match self.allowance {
@@ -118,8 +121,8 @@ impl<'a> Link<'a> {
         let mut duties = FuturesUnordered::from_iter([
             read,
             self.write(writer).map(fails).boxed(),
-            tasks.failure().boxed(),
-            self.ping(monitors).boxed(),
+            failures.first().boxed(),
+            self.ping(count).boxed(),
             self.outbox.failure().boxed(),
             self.identity.view.until_broken(|view| self.check(view)).boxed(),
             self.follow_keyring(&challenge).boxed(),
@@ -127,9 +130,16 @@ impl<'a> Link<'a> {
         duties.next().await.expect("there are duties")
     }
 
+    fn watch(&self, stream: &Stream) {
+        let (socket, session) = stream.get_ref();
+        self.proofs.lock().push(Proof::of_peer(session).expect("its certificate has been checked"));
+        let copy = socket.as_fd().try_clone_to_owned().ok();
+        self.monitors.lock().push(copy.map(|socket| (LossMonitor::default(), socket)));
+    }
+
     async fn read(
         &self,
-        mut reader: impl AsyncRead + Unpin,
+        mut reader: stripes::Reader<Stream>,
         challenge: &Challenge,
         mut deliver: impl FnMut(Bytes) -> Result<()>,
     ) -> Result<Infallible> {
@@ -144,6 +154,8 @@ impl<'a> Link<'a> {
             }
             if is_renewal(&frame) {
                 self.take_renewal(challenge, &frame);
+            } else if let Some(notice) = Notice::parse(&frame) {
+                self.take_notice(notice, &mut reader).await?;
             } else if self.end == End::Listener
                 && let Some(life) = lives::life_named_by(&frame)
             {
@@ -158,6 +170,26 @@ impl<'a> Link<'a> {
                 tokio::task::yield_now().await;
             }
         }
+    }
+
+    async fn take_notice(&self, notice: Notice, reader: &mut stripes::Reader<Stream>) -> Result<()> {
+        match notice {
+            Notice::Want(count) => _ = self.growth.want(count.min(STREAMS_MAX.into()) as u8),
+            Notice::Use(count) => reader.use_streams(count as usize)?,
+            Notice::Add(number) => {
+                let stream = self.growth.take(number).await;
+                self.watch(&stream);
+                // Its certificate may have been withdrawn while it waited.
+                self.check(&self.identity.view())?;
+                self.check_trust(&self.identity.keyring.now().credentials)?;
+                self.growth.append(reader.append(stream));
+                if self.end == End::Listener {
+                    self.growth.say(notice);
+                    self.outbox.push(Frame::ping());
+                }
+            }
+        }
+        Ok(())
     }
 
     async fn read_frame(&self, reader: &mut (impl AsyncRead + Unpin)) -> Result<Bytes> {
@@ -178,6 +210,7 @@ impl<'a> Link<'a> {
                 writer = self.outbox.lend(writer).await;
             }
             let due = self.outbox.next_burst().await?;
+            self.growth.write_to(&mut writer).await;
             // Looked up after the frames are taken, so that none that was sent in a life precedes it.
             let life = owes_life.then(|| self.identity.view().life()).flatten();
             owes_life &= life.is_none();
@@ -186,15 +219,36 @@ impl<'a> Link<'a> {
         }
     }
 
-    async fn ping(&self, mut monitors: Vec<(LossMonitor, OwnedFd)>) -> Error {
+    async fn ping(&self, mut in_use: usize) -> Error {
+        let (mut width, mut sampled) = (Width::default(), Instant::now());
         while self.silent_intervals.fetch_add(1, Relaxed) < SILENT_INTERVALS_MAX {
             tokio::time::sleep(PING_INTERVAL).await;
+            let elapsed = std::mem::replace(&mut sampled, Instant::now()).elapsed();
+            in_use = self.sample(&mut width, in_use, elapsed);
             self.outbox.push(Frame::ping());
-            // A socket that has failed is for its reader and writer to report.
-            let samples = monitors.iter_mut().flat_map(|(monitor, socket)| monitor.sample(socket));
-            samples.for_each(|it| self.outbox.count(it));
         }
         Error::Silent
+    }
+
+    /// Returns how many streams are in use from now on.
+    fn sample(&self, width: &mut Width, in_use: usize, elapsed: Duration) -> usize {
+        let mut monitors = self.monitors.lock();
+        // A socket that has failed is for its reader and writer to report.
+        let flows = monitors.iter_mut().flatten().flat_map(|(it, socket)| it.flow(socket));
+        let mut flows = Vec::from_iter(flows);
+        flows.iter().for_each(|flow| self.outbox.count(flow.segments));
+        flows.truncate(in_use);
+        let needed = width.observe(&flows, elapsed);
+        if self.growth.want(needed) && self.end == End::Listener {
+            self.growth.say(Notice::Want(needed.into()));
+        }
+        let wanted = needed.max(self.growth.streams_min(&self.identity.view()));
+        self.growth.want(wanted);
+        let count = monitors.len().min(wanted.into());
+        if count != in_use {
+            self.growth.say(Notice::Use(count as u32));
+        }
+        count
     }
 
     /// Shows the peer each new certificate, and returns once the peer's is no longer trusted.
@@ -206,7 +260,7 @@ impl<'a> Link<'a> {
             {
                 self.outbox.push(renewal);
             }
-            self.proofs.lock().iter().try_for_each(|proof| proof.check(own))
+            self.check_trust(own)
         };
         self.identity.keyring.until_broken(on_change).await
     }
@@ -219,6 +273,10 @@ impl<'a> Link<'a> {
         {
             *self.proofs.lock() = vec![proof];
         }
+    }
+
+    fn check_trust(&self, own: &Credentials) -> Result<()> {
+        self.proofs.lock().iter().try_for_each(|proof| proof.check(own))
     }
 
     fn check(&self, view: &View) -> Result<()> {

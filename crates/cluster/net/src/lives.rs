@@ -21,6 +21,7 @@ use futures_util::{FutureExt, StreamExt};
 use membership::View;
 use paxos::{Member, MemberId, ShardId};
 
+use crate::dial::Connected;
 use crate::frame::Frame;
 use crate::{Error, Identity, Result, Topic, dial};
 
@@ -100,7 +101,7 @@ impl Identity {
             let mut agreeing = Vec::new();
             while let Some((id, called)) = calls.next().await {
                 // An empty acceptor links to anyone.
-                agreeing.extend(matches!(called, Ok((_, Some(_)))).then_some(id));
+                agreeing.extend(matches!(called, Ok(Connected { life: Some(_), .. })).then_some(id));
                 // One provider may run many machines, but only two of any one shard.
                 if view.latest().shards().iter().any(|shard| {
                     let witnesses = witnesses(&view, shard.id).into_iter();

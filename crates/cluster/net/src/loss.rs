@@ -6,6 +6,7 @@
 
 use std::io;
 use std::os::fd::AsFd;
+use std::time::Duration;
 
 use nix::sys::socket::getsockopt;
 use nix::{getsockopt_impl, libc, sockopt_impl};
@@ -17,6 +18,12 @@ type InfoWords = [u32; 40];
 const RESENT: usize = std::mem::offset_of!(libc::tcp_info, tcpi_total_retrans) / 4;
 pub(crate) const UNSENT_BYTES: usize = std::mem::offset_of!(libc::tcp_info, tcpi_notsent_bytes) / 4;
 const SENT: usize = std::mem::offset_of!(libc::tcp_info, tcpi_data_segs_out) / 4;
+const IN_FLIGHT: usize = std::mem::offset_of!(libc::tcp_info, tcpi_unacked) / 4;
+const ROUND_TRIP_US: usize = std::mem::offset_of!(libc::tcp_info, tcpi_rtt) / 4;
+const ROUND_TRIP_MIN_US: usize = std::mem::offset_of!(libc::tcp_info, tcpi_min_rtt) / 4;
+/// Its lower half.
+const ACKED_BYTES: usize =
+    std::mem::offset_of!(libc::tcp_info, tcpi_bytes_acked) / 4 + cfg!(target_endian = "big") as usize;
 
 sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, InfoWords);
 
@@ -30,10 +37,22 @@ pub struct Segments {
     pub resent: u32,
 }
 
+/// What one socket has done since the sample before, and how it stands.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Flow {
+    pub segments: Segments,
+    pub acked_bytes: u64,
+    pub unsent_bytes: u64,
+    pub has_bytes_in_flight: bool,
+    pub round_trip: Duration,
+    pub round_trip_min: Duration,
+}
+
 /// For one socket.
 #[derive(Default)]
 pub struct LossMonitor {
     total: Segments,
+    acked_bytes: u32,
     episode: LossEpisode,
 }
 
@@ -42,9 +61,19 @@ struct LossEpisode {
     has_begun: bool,
 }
 
+impl Segments {
+    pub(crate) fn is_heavy_loss(self) -> bool {
+        self.resent > self.sent / HEAVY_LOSS_ONE_IN
+    }
+}
+
 impl LossMonitor {
     /// Returns the segments since the last call.
     pub fn sample(&mut self, socket: &impl AsFd) -> io::Result<Segments> {
+        self.flow(socket).map(|flow| flow.segments)
+    }
+
+    pub(crate) fn flow(&mut self, socket: &impl AsFd) -> io::Result<Flow> {
         let info = getsockopt(socket, TcpInfo)?;
         let total = Segments { sent: info[SENT], resent: info[RESENT] };
         let last = std::mem::replace(&mut self.total, total);
@@ -55,7 +84,15 @@ impl LossMonitor {
         if self.episode.has_ended(new, info[UNSENT_BYTES] > 0) {
             Self::restart_bbr(socket)?;
         }
-        Ok(new)
+        let acked_before = std::mem::replace(&mut self.acked_bytes, info[ACKED_BYTES]);
+        Ok(Flow {
+            segments: new,
+            acked_bytes: self.acked_bytes.wrapping_sub(acked_before).into(),
+            unsent_bytes: info[UNSENT_BYTES].into(),
+            has_bytes_in_flight: info[IN_FLIGHT] > 0,
+            round_trip: Duration::from_micros(info[ROUND_TRIP_US].into()),
+            round_trip_min: Duration::from_micros(info[ROUND_TRIP_MIN_US].into()),
+        })
     }
 
     /// Only a change of algorithm clears its state. Every process may choose Reno, and the default.
@@ -71,7 +108,7 @@ impl LossMonitor {
 impl LossEpisode {
     /// True once after heavy loss, when segments get through again and more are being held back.
     fn has_ended(&mut self, new: Segments, has_backlog: bool) -> bool {
-        self.has_begun |= new.resent > new.sent / HEAVY_LOSS_ONE_IN;
+        self.has_begun |= new.is_heavy_loss();
         let has_ended = self.has_begun && has_backlog && new.sent > 0 && new.resent == 0;
         self.has_begun &= !has_ended;
         has_ended

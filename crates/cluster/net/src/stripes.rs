@@ -6,7 +6,6 @@
 //! but a few bytes for an idle one are written on the spot. Reading costs less, and one task serves
 //! them in turn.
 
-use std::convert::Infallible;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -17,7 +16,7 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use reactors::Place;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf, ReadHalf};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -33,13 +32,17 @@ const QUEUED_STRIPES_MAX: usize = 4;
 const DIRECT_BYTES_MAX: usize = 64 << 10;
 
 pub struct Reader<S> {
-    streams: Vec<S>,
+    streams: Vec<ReadHalf<S>>,
     cursor: Cursor,
 }
 
 pub struct Writer {
     connections: Vec<Connection>,
     cursor: Cursor,
+    place: Place,
+    /// One for each connection.
+    tasks: JoinSet<()>,
+    failures: mpsc::Sender<Error>,
 }
 
 struct Connection {
@@ -49,46 +52,62 @@ struct Connection {
     queue: mpsc::Sender<Write>,
 }
 
-type WriteHalf = Box<dyn AsyncWrite + Send + Unpin>;
+pub type WriteHalf = Box<dyn AsyncWrite + Send + Unpin>;
 type Write = BoxFuture<'static, Result<()>>;
 
-/// The tasks that write. Dropping it ends them.
-pub struct Tasks(JoinSet<Result<Infallible>>);
+/// Hears from the tasks that write.
+pub struct Failures(mpsc::Receiver<Error>);
 
 struct Cursor {
+    /// How many streams are in use: always the first ones.
+    width: usize,
     stream: usize,
     bytes_left: usize,
 }
 
 /// Both ends must list the streams in the same order. The first is written at `place`, and the
 /// others at the places after it.
-pub fn split(
-    streams: Vec<impl AsyncRead + AsyncWrite + Send + 'static>,
+pub fn split<S: AsyncRead + AsyncWrite + Send + 'static>(
+    streams: Vec<S>,
     place: &Place,
-) -> (Reader<impl AsyncRead + Unpin>, Writer, Tasks) {
-    let mut tasks = JoinSet::new();
-    let start = |(index, stream)| {
-        let (reading, writing) = tokio::io::split(stream);
-        let (queue, mut writes) = mpsc::channel::<Write>(QUEUED_STRIPES_MAX);
-        tasks.spawn(place.neighbour(index).run(async move {
-            loop {
-                writes.recv().await.ok_or(Error::Closed)?.await?;
-            }
-        }));
-        (reading, Connection { stream: Arc::new(Mutex::new(Some(Box::new(writing)))), queue })
-    };
-    let (streams, connections) = streams.into_iter().enumerate().map(start).unzip();
-    let cursor = || Cursor { stream: 0, bytes_left: STRIPE_BYTES };
-    (Reader { streams, cursor: cursor() }, Writer { connections, cursor: cursor() }, Tasks(tasks))
+) -> (Reader<S>, Writer, Failures) {
+    let ((failures, failed), width) = (mpsc::channel(1), streams.len());
+    let (connections, tasks, place) = (Vec::new(), JoinSet::new(), place.clone());
+    let mut reader = Reader { streams: Vec::new(), cursor: Cursor::new(width) };
+    let mut writer = Writer { connections, cursor: Cursor::new(width), place, tasks, failures };
+    streams.into_iter().for_each(|stream| writer.append(reader.append(stream)));
+    (reader, writer, Failures(failed))
 }
 
 impl Cursor {
-    fn turn(&mut self, streams: usize) {
-        *self = Self { stream: (self.stream + 1) % streams, bytes_left: STRIPE_BYTES };
+    fn new(width: usize) -> Self {
+        Self { width, stream: 0, bytes_left: STRIPE_BYTES }
+    }
+
+    fn turn(&mut self) {
+        (self.stream, self.bytes_left) = ((self.stream + 1) % self.width, STRIPE_BYTES);
     }
 }
 
-impl<S: AsyncRead + Unpin> AsyncRead for Reader<S> {
+impl<S: AsyncRead + AsyncWrite + Send + 'static> Reader<S> {
+    /// It is not read before [`Self::use_streams`] says so. Returns the half for the writer.
+    pub fn append(&mut self, stream: S) -> WriteHalf {
+        let (reading, writing) = tokio::io::split(stream);
+        self.streams.push(reading);
+        Box::new(writing)
+    }
+
+    /// Call it at the same byte as [`Writer::use_streams`]. The `count` is the peer's word.
+    pub fn use_streams(&mut self, count: usize) -> Result<()> {
+        if !(1..=self.streams.len()).contains(&count) {
+            return Err(wire::Malformed.into());
+        }
+        self.cursor = Cursor::new(count);
+        Ok(())
+    }
+}
+
+impl<S: AsyncRead> AsyncRead for Reader<S> {
     fn poll_read(
         self: Pin<&mut Self>,
         cx: &mut Context<'_>,
@@ -96,7 +115,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Reader<S> {
     ) -> Poll<io::Result<()>> {
         let Self { streams, cursor } = self.get_mut();
         if cursor.bytes_left == 0 {
-            cursor.turn(streams.len());
+            cursor.turn();
         }
         let mut stripe = (&mut streams[cursor.stream]).take(cursor.bytes_left as u64);
         ready!(Pin::new(&mut stripe).poll_read(cx, buf))?;
@@ -106,13 +125,33 @@ impl<S: AsyncRead + Unpin> AsyncRead for Reader<S> {
 }
 
 impl Writer {
+    pub fn append(&mut self, stream: WriteHalf) {
+        let (queue, mut writes) = mpsc::channel::<Write>(QUEUED_STRIPES_MAX);
+        let failures = self.failures.clone();
+        self.tasks.spawn(self.place.neighbour(self.connections.len()).run(async move {
+            while let Some(write) = writes.recv().await {
+                if let Err(error) = write.await {
+                    _ = failures.try_send(error);
+                    return;
+                }
+            }
+        }));
+        self.connections.push(Connection { stream: Arc::new(Mutex::new(Some(stream))), queue });
+    }
+
+    /// What follows is dealt over the first `count` streams, beginning with the first.
+    pub fn use_streams(&mut self, count: usize) {
+        assert!((1..=self.connections.len()).contains(&count));
+        self.cursor = Cursor::new(count);
+    }
+
     pub async fn write(&mut self, pieces: impl Iterator<Item = Bytes>) {
         let mut stripe = Vec::new();
         for mut piece in pieces {
             while piece.len() >= self.cursor.bytes_left {
                 stripe.push(piece.split_to(self.cursor.bytes_left));
                 self.connections[self.cursor.stream].write(std::mem::take(&mut stripe)).await;
-                self.cursor.turn(self.connections.len());
+                self.cursor.turn();
             }
             self.cursor.bytes_left -= piece.len();
             stripe.extend((!piece.is_empty()).then_some(piece));
@@ -134,7 +173,7 @@ impl Writer {
 }
 
 impl Connection {
-    /// May never return if the connection has failed, which [`Tasks::failure`] tells.
+    /// May never return if the connection has failed, which [`Failures::first`] tells.
     async fn write(&mut self, stripe: Vec<Bytes>) {
         if !self.try_write(&stripe) && self.queue.send(self.prepare(stripe)).await.is_err() {
             std::future::pending().await
@@ -171,11 +210,12 @@ fn length(pieces: &[Bytes]) -> usize {
     pieces.iter().map(Bytes::len).sum()
 }
 
-impl Tasks {
-    pub async fn failure(mut self) -> Error {
-        match self.0.join_next().await {
-            Some(Ok(Err(error))) => error,
-            _ => Error::Closed,
+impl Failures {
+    /// Never returns once the writer has been dropped: whoever did that has the reason.
+    pub async fn first(mut self) -> Error {
+        match self.0.recv().await {
+            Some(error) => error,
+            None => std::future::pending().await,
         }
     }
 }
@@ -190,7 +230,7 @@ mod tests {
     async fn a_direct_write_that_does_not_fit_is_finished_by_the_task_and_none_overtakes_it() {
         let (near, mut far) = tokio::io::duplex(4);
         let place = Reactors::none().next_place();
-        let (_reader, mut writer, tasks) = split(vec![near], &place);
+        let (_reader, mut writer, failures) = split(vec![near], &place);
         let taken = ["ab", "cdef", "!"].map(|piece| writer.try_write(&[piece.into()]));
         assert_eq!(taken, [true, true, false]);
         writer.write(["gh".into()].into_iter()).await;
@@ -198,6 +238,6 @@ mod tests {
 
         drop(far);
         assert!(writer.try_write(&["lost".into()]));
-        assert!(matches!(tasks.failure().await, Error::Io(_)));
+        assert!(matches!(failures.first().await, Error::Io(_)));
     }
 }

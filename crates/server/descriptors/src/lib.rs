@@ -138,6 +138,13 @@ impl Held {
         STATE.lock().1 += count;
         Self(count)
     }
+
+    /// For what only adds speed. None unless half of the limit would still be spare.
+    pub fn if_plenty(count: usize) -> Option<Self> {
+        let new = Self::new(count);
+        let (layout, held) = *STATE.lock();
+        (layout.unwrap_or(TOOL).needed + held <= limit() / 2).then_some(new)
+    }
 }
 
 impl Drop for Held {

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::net::SocketAddr;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use config::Role;
-use descriptors::Use;
+use descriptors::{Held, Use};
 use futures_util::future::BoxFuture;
 use membership::View;
 use parking_lot::Mutex;
@@ -20,6 +20,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::cert_identity::{Bearer, CertIdentity};
+use crate::growth::{self, Growth};
 use crate::hello::{self, Part, Purpose, Topic};
 use crate::link::{self, End, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Stream};
 use crate::outbox::Outbox;
@@ -39,11 +40,15 @@ type StatusSource = Box<dyn Fn() -> Value + Send + Sync>;
 type RequestHandler = Box<dyn Fn(CertIdentity, Value) -> BoxFuture<'static, Value> + Send + Sync>;
 pub type Reader = Box<dyn FnMut(Bytes) -> Result<()> + Send>;
 
+/// The calling keeper's name, and the number that it drew.
+type LinkId = (Arc<str>, u64);
+
 pub struct Server {
     identity: Identity,
     status: StatusSource,
     routes: Arc<Routes>,
-    gatherings: Mutex<HashMap<(Arc<str>, u64), Gathering>>,
+    gatherings: Mutex<HashMap<LinkId, Gathering>>,
+    open_links: Mutex<HashMap<LinkId, Weak<Growth>>>,
     /// Callers that are not keepers, by [payer](Identity::payer).
     guests: Room<Option<String>>,
     quiet_until: Mutex<Instant>,
@@ -86,10 +91,16 @@ struct Caller {
     route: Route,
 }
 
+/// What a connection goes on to be, once its hello has been answered.
+enum Admitted {
+    ToNewLink(Caller),
+    ToOpenLink { growth: Arc<Growth>, number: u32, held: Held },
+}
+
 impl Server {
     pub fn new(identity: Identity, status: StatusSource, routes: Arc<Routes>) -> Self {
-        let (gatherings, guests) = Default::default();
-        Self { identity, status, routes, gatherings, guests, quiet_until: Instant::now().into() }
+        let (gatherings, open_links, guests) = Default::default();
+        Self { identity, status, routes, gatherings, open_links, guests, quiet_until: Instant::now().into() }
     }
 
     /// Dropping the set ends the connections that the port has passed on.
@@ -133,7 +144,7 @@ impl Server {
     async fn serve(self: Arc<Self>, Greeted { mut stream, cert, purpose }: Greeted) -> Result<()> {
         let view = self.identity.view();
         let life = Value::from(view.life());
-        let (answer, caller) = match purpose {
+        let (answer, admitted) = match purpose {
             Ok(Purpose::Status) => (self.status(&view, &cert), None),
             Ok(Purpose::Request(request)) => (self.request(cert, request).await, None),
             Ok(Purpose::Cancellations(asked)) => {
@@ -145,7 +156,11 @@ impl Server {
                 (cert.keeper(&view, "send messages").map(|_| life), None)
             }
             Ok(Purpose::Link(part)) => match self.admit(&view, &cert, part) {
-                Ok(caller) => (Ok(life), Some(caller)),
+                Ok(caller) => (Ok(life), Some(Admitted::ToNewLink(caller))),
+                Err(error) => (Err(error), None),
+            },
+            Ok(Purpose::Stream { link, number }) => match self.admit_stream(&view, &cert, link, number) {
+                Ok(admitted) => (Ok(life), Some(admitted)),
                 Err(error) => (Err(error), None),
             },
             Err(error) => (Err(error), None),
@@ -154,15 +169,33 @@ impl Server {
         let answered = timeout(HANDSHAKE_TIMEOUT, hello::answer(&mut stream, said)).await;
         answer.and(answered.unwrap_or(Err(Error::Silent)))?;
 
-        if let Some(Caller { name, part, route }) = caller
-            && let Some(streams) = self.gather(&name, &part, stream)
-        {
-            let place = self.identity.next_place();
-            let link = self.run_link(name.clone(), route, place.clone(), streams);
-            let error = place.run(link).await;
-            tracing::info!("the connection from {name} ended: {error}");
+        match admitted {
+            Some(Admitted::ToNewLink(Caller { name, part, route })) => {
+                let Some(streams) = self.gather(&name, &part, stream) else { return Ok(()) };
+                let (place, growth) = (self.identity.next_place(), self.list_link(&name, &part));
+                let link = self.run_link(name.clone(), route, place.clone(), streams, growth);
+                let error = place.run(link).await;
+                tracing::info!("the connection from {name} ended: {error}");
+            }
+            Some(Admitted::ToOpenLink { growth, number, held }) => growth.arrive(number, stream, held),
+            None => {}
         }
         Ok(())
+    }
+
+    fn list_link(&self, keeper: &Arc<str>, part: &Part) -> Arc<Growth> {
+        let growth = Arc::new(Growth::new(self.identity.node.role, part.topic));
+        let mut open_links = self.open_links.lock();
+        open_links.retain(|_, growth| growth.strong_count() > 0);
+        open_links.insert((keeper.clone(), part.link), Arc::downgrade(&growth));
+        growth
+    }
+
+    fn admit_stream(&self, view: &View, cert: &CertIdentity, link: u64, number: u32) -> Result<Admitted> {
+        let id: LinkId = (cert.keeper(view, "send messages")?.into(), link);
+        let growth = self.open_links.lock().get(&id).and_then(Weak::upgrade);
+        let (growth, held) = (growth.ok_or(Error::UnknownLink)?, growth::descriptors()?);
+        Ok(Admitted::ToOpenLink { growth, number, held })
     }
 
     async fn run_link(
@@ -171,9 +204,10 @@ impl Server {
         mut route: Route,
         place: Place,
         streams: Vec<Stream>,
+        growth: Arc<Growth>,
     ) -> Error {
         let outbox = Arc::new(Outbox::default());
-        let link = Link::open(&self.identity, End::Listener, &keeper, &outbox);
+        let link = Link::open(&self.identity, End::Listener, &keeper, &outbox, &growth);
         let reader = (route.open)(keeper.clone(), outbox.clone());
         let error = tokio::select! {
             biased;

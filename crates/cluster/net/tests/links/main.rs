@@ -4,6 +4,7 @@ mod chains;
 mod delivery;
 mod directory;
 mod fixture;
+mod growth;
 mod raw;
 mod renewal;
 mod roles;

@@ -22,7 +22,7 @@ pub const STATUS: &str =
     r#"{"version":12,"cluster":7,"charter":"ssms.3-of-7.quorums-5-5.shards-1","purpose":"status"}"#;
 pub const LINK: &str = r#"{"version":12,"cluster":7,"charter":"ssms.3-of-7.quorums-5-5.shards-1","purpose":{"link":{"link":5,"index":0,"count":1,"topic":{"shard":0}}}}"#;
 
-type Stream = tokio_rustls::TlsStream<TcpStream>;
+pub type Stream = tokio_rustls::TlsStream<TcpStream>;
 
 pub fn frame(body: &[u8]) -> Vec<u8> {
     [&(body.len() as u32).to_le_bytes(), body].concat()

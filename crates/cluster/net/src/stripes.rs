@@ -163,7 +163,7 @@ impl Writer {
 
     /// Takes all of `pieces` or none, and returns which. It needs no runtime, and never waits.
     pub fn try_write(&mut self, pieces: &[Bytes]) -> bool {
-        let (Cursor { stream, bytes_left }, bytes) = (&mut self.cursor, length(pieces));
+        let (Cursor { stream, bytes_left, .. }, bytes) = (&mut self.cursor, length(pieces));
         let is_taken = bytes < *bytes_left && self.connections[*stream].try_write(pieces);
         if is_taken {
             *bytes_left -= bytes;

@@ -58,6 +58,12 @@ struct Args {
     /// Gives each put a request id. They age as at 40,000 puts a second, so 26 million are kept.
     #[arg(long)]
     request_ids: bool,
+    /// Keys of 6 bytes in place of 33, so that twice as many fit on a disk.
+    #[arg(long)]
+    short_keys: bool,
+    /// So many of the keys are there from an earlier run.
+    #[arg(long, default_value_t = 0)]
+    loaded: u64,
 }
 
 /// Does every job but the flusher's on one thread, and times each.
@@ -98,7 +104,7 @@ impl Leader<'_> {
                 thread::sleep(Duration::from_millis(1));
             }
             let commands = (done..done + count).map(|put| {
-                let (key, value) = (key(record(put)).into(), value.clone());
+                let (key, value) = (self.args.key(record(put)).into(), value.clone());
                 let (put, mut command) =
                     (PutRequest { key, value, ..Default::default() }, Vec::new());
                 let put = Request::Put(put);
@@ -179,10 +185,10 @@ impl Leader<'_> {
         for (name, whole_patient) in [("record", false), ("patient", true)] {
             let mut times = Vec::new();
             for _ in 0..READS {
-                let (mut key, mut end) = (key(record()), String::new());
+                let (mut key, mut end) = (self.args.key(record()), Vec::new());
                 if whole_patient {
-                    key.truncate(key.rfind('/').expect("a key has a patient"));
-                    end = format!("{key}0");
+                    key.truncate(key.iter().rposition(|&it| it == b'/').expect("it has a patient"));
+                    end = [&key[..], b"0"].concat();
                 }
                 let (key, range_end) = (key.into(), end.into());
                 let range = RangeRequest { key, range_end, keys_only: true, ..Default::default() };
@@ -255,7 +261,7 @@ fn load(args: &Args, options: &Options, retention: Retention) -> Result<()> {
                 thread::sleep(Duration::from_millis(2));
             }
         });
-        let written = leader.write("insert", args.keys, |put| put);
+        let written = leader.write("insert", args.keys - args.loaded, |put| args.loaded + put);
         let written = written.and_then(|()| leader.write("overwrite", args.puts, |_| popular()));
         done.store(true, Relaxed);
         written
@@ -264,10 +270,16 @@ fn load(args: &Args, options: &Options, retention: Retention) -> Result<()> {
     Ok(())
 }
 
-/// Patients are scattered over the keys.
-fn key(record: u64) -> String {
-    let patient = (record / RECORDS_PER_PATIENT).wrapping_mul(0x9e3779b97f4a7c15);
-    format!("patient/{patient:016x}/record-{}", record % RECORDS_PER_PATIENT)
+impl Args {
+    /// Patients are scattered over the keys.
+    fn key(&self, record: u64) -> Vec<u8> {
+        let patient = (record / RECORDS_PER_PATIENT).wrapping_mul(0x9e3779b97f4a7c15);
+        let number = record % RECORDS_PER_PATIENT;
+        match self.short_keys {
+            true => [&(patient as u32).to_be_bytes()[..], &[b'/', number as u8]].concat(),
+            false => format!("patient/{patient:016x}/record-{number}").into(),
+        }
+    }
 }
 
 fn cpu(clock: ClockId) -> Duration {

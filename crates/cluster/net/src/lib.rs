@@ -18,6 +18,7 @@ mod backlog;
 mod backoff;
 mod cancellations;
 mod cert_identity;
+mod congestion;
 mod delay;
 mod dial;
 mod dismissal;

@@ -18,10 +18,11 @@ use tokio::io::AsyncRead;
 use tokio::net::TcpStream;
 
 use crate::allowance::{self, Allowance, DELIVERY_TIME, TakingTurns};
+use crate::congestion::Chooser;
 use crate::frame::{self, Frame};
 use crate::growth::{Growth, Notice};
 use crate::keyring::Proof;
-use crate::loss::LossMonitor;
+use crate::loss::{Flow, LossMonitor};
 use crate::outbox::{Opened, Outbox};
 use crate::port::Buffered;
 use crate::renewal::{Challenge, is_renewal};
@@ -220,31 +221,36 @@ impl<'a> Link<'a> {
     }
 
     async fn ping(&self, mut in_use: usize) -> Error {
-        let (mut width, mut sampled) = (Width::default(), Instant::now());
+        let (mut width, mut chooser, mut sampled) = (Width::default(), Chooser::default(), Instant::now());
         while self.silent_intervals.fetch_add(1, Relaxed) < SILENT_INTERVALS_MAX {
             tokio::time::sleep(PING_INTERVAL).await;
             let elapsed = std::mem::replace(&mut sampled, Instant::now()).elapsed();
-            in_use = self.sample(&mut width, in_use, elapsed);
+            let mut flows = self.sample();
+            flows.truncate(in_use);
+            if let Some(algorithm) = chooser.observe(&flows, elapsed) {
+                self.monitors.lock().iter().flatten().for_each(|(_, it)| _ = algorithm.apply(it));
+            }
+            in_use = self.resize(in_use, width.observe(&flows, elapsed));
             self.outbox.push(Frame::ping());
         }
         Error::Silent
     }
 
-    /// Returns how many streams are in use from now on.
-    fn sample(&self, width: &mut Width, in_use: usize, elapsed: Duration) -> usize {
+    fn sample(&self) -> Vec<Flow> {
         let mut monitors = self.monitors.lock();
         // A socket that has failed is for its reader and writer to report.
         let flows = monitors.iter_mut().flatten().flat_map(|(it, socket)| it.flow(socket));
-        let mut flows = Vec::from_iter(flows);
-        flows.iter().for_each(|flow| self.outbox.count(flow.segments));
-        flows.truncate(in_use);
-        let needed = width.observe(&flows, elapsed);
+        flows.inspect(|flow| self.outbox.count(flow.segments)).collect()
+    }
+
+    /// Returns how many streams are in use from now on.
+    fn resize(&self, in_use: usize, needed: u8) -> usize {
         if self.growth.want(needed) && self.end == End::Listener {
             self.growth.say(Notice::Want(needed.into()));
         }
         let wanted = needed.max(self.growth.streams_min(&self.identity.view()));
         self.growth.want(wanted);
-        let count = monitors.len().min(wanted.into());
+        let count = self.monitors.lock().len().min(wanted.into());
         if count != in_use {
             self.growth.say(Notice::Use(count as u32));
         }

@@ -38,7 +38,7 @@ pub struct Segments {
 }
 
 /// What one socket has done since the sample before, and how it stands.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Flow {
     pub segments: Segments,
     pub acked_bytes: u64,
@@ -64,6 +64,13 @@ struct LossEpisode {
 impl Segments {
     pub(crate) fn is_heavy_loss(self) -> bool {
         self.resent > self.sent / HEAVY_LOSS_ONE_IN
+    }
+}
+
+impl Flow {
+    /// Whether its packets wait in the network.
+    pub fn is_queued(&self) -> bool {
+        self.round_trip > self.round_trip_min * 3 / 2
     }
 }
 

@@ -64,7 +64,7 @@ fn is_backlogged(flow: &Flow) -> bool {
 }
 
 fn is_path_full(flow: &Flow) -> bool {
-    flow.round_trip > flow.round_trip_min * 3 / 2 || flow.segments.is_heavy_loss()
+    flow.is_queued() || flow.segments.is_heavy_loss()
 }
 
 #[cfg(test)]

@@ -25,7 +25,7 @@ use records::{Budget, Records, Request, RequestId, ResponseLimit, Retention, Sea
 use rustix::time::{ClockId, clock_gettime};
 use store::gc::Scanner;
 use store::{Applier, Executor, Folder, Options, Pipeline, Reader, Result, Standing, Store, Work};
-use store::{ClientId, StateMachine};
+use store::{ClientId, Keyring, StateMachine};
 
 /// As in the server.
 #[global_allocator]
@@ -172,7 +172,7 @@ impl Leader<'_> {
         report("apply", applying, done);
         report("gc", cleaning, done);
         let flusher = self.flusher_micros.swap(0, Relaxed) as f64;
-        let index = (elsewhere() - before).as_micros() as f64 - flusher;
+        let index = elsewhere().saturating_sub(before).as_micros() as f64 - flusher;
         let [flusher, index] = [flusher, index].map(|micros| micros / done as f64);
         println!("  flusher   {flusher:5.2} µs, and other threads {index:.2} µs");
         Ok(())
@@ -206,6 +206,8 @@ fn main() -> Result<()> {
     let (history_bytes, cache_bytes) = (Some(128 << 20), args.cache_bytes);
     let tuning = Tuning { history_bytes, cache_bytes, ..Tuning::default() };
     let options = Options::new(ClusterId::default(), ShardId::default(), &tuning);
+    // A fixed key, so that a later run can open the store.
+    let options = Options { keyring: Keyring::new([&Default::default()]), ..options };
     load(&args, &options, Retention::from(&tuning))?;
 
     let status = std::fs::read_to_string("/proc/self/status")?;

@@ -80,11 +80,7 @@ pub struct Tuning {
     /// The size of the files that hold values, and so the step in which space is freed. At most 1 GiB.
     #[serde(deserialize_with = "units::file_size")]
     pub segment_bytes: u64,
-    // With each connection capped at 50 MB/s, eight streams carried 398 MB/s. Off (1) because an
-    // uncapped link has little to gain, and a loss on any stream holds up all: on ten machines
-    // more than two were worse. Raise it if one connection cannot fill the link. See
-    // journal/links.md and journal/shards-on-machines.md.
-    /// TCP connections from a keeper to each acceptor, for networks that cap each one's speed.
+    /// The fewest TCP connections from a keeper to each acceptor. A link adds more when it needs them.
     /// Another keeper gets as many times more as it is sent more bytes.
     #[serde(deserialize_with = "units::count")]
     pub streams_per_link: u8,

@@ -36,7 +36,8 @@ async fn main() {
     let (sender, mut events) = fixture.connect("keeper-a1", "acceptor-7").await;
 
     let (began, batch, mut in_flight) = (Instant::now(), parcel(0, length), 0);
-    let (mut batches, mut reports) = (interval(BATCH_INTERVAL), interval_at(began + SECOND, SECOND));
+    let (mut batches, mut reports) =
+        (interval(BATCH_INTERVAL), interval_at(began + SECOND, SECOND));
     println!("second    MB/s  median     p99 (ms)");
     for second in 1..=seconds.parse().unwrap() {
         let mut waits = Vec::new();

@@ -42,7 +42,11 @@ impl Chooser {
             _ => self.bbr_left.saturating_sub(elapsed),
         };
         let is_far = flows.iter().all(|it| it.round_trip_min >= ROUND_TRIP_MIN);
-        is_far.then_some(if self.bbr_left.is_zero() { Algorithm::LossBased } else { Algorithm::Bbr })
+        is_far.then_some(if self.bbr_left.is_zero() {
+            Algorithm::LossBased
+        } else {
+            Algorithm::Bbr
+        })
     }
 }
 

@@ -88,7 +88,13 @@ pub struct Link<'a> {
 
 impl<'a> Link<'a> {
     /// From here on, what is sent to `outbox` is kept for `peer`, whose identity has been checked.
-    pub fn open(identity: &'a Identity, end: End, peer: &str, outbox: &'a Outbox, growth: &'a Growth) -> Self {
+    pub fn open(
+        identity: &'a Identity,
+        end: End,
+        peer: &str,
+        outbox: &'a Outbox,
+        growth: &'a Growth,
+    ) -> Self {
         let cluster = identity.cluster();
         let delay = cluster.node(peer).map(|peer| cluster.injected_delay(&identity.node, peer));
         Self {
@@ -178,7 +184,11 @@ impl<'a> Link<'a> {
         }
     }
 
-    async fn take_notice(&self, notice: Notice, reader: &mut stripes::Reader<Stream>) -> Result<()> {
+    async fn take_notice(
+        &self,
+        notice: Notice,
+        reader: &mut stripes::Reader<Stream>,
+    ) -> Result<()> {
         match notice {
             Notice::Want(count) => _ = self.growth.want(count.min(STREAMS_MAX.into()) as u8),
             Notice::Use(count) => reader.use_streams(count as usize)?,
@@ -226,7 +236,8 @@ impl<'a> Link<'a> {
     }
 
     async fn ping(&self, mut in_use: usize) -> Error {
-        let (mut width, mut chooser, mut sampled) = (Width::default(), Chooser::default(), Instant::now());
+        let (mut width, mut chooser, mut sampled) =
+            (Width::default(), Chooser::default(), Instant::now());
         while self.silent_intervals.fetch_add(1, Relaxed) < SILENT_INTERVALS_MAX {
             tokio::time::sleep(PING_INTERVAL).await;
             let elapsed = std::mem::replace(&mut sampled, Instant::now()).elapsed();

@@ -101,7 +101,8 @@ impl Identity {
             let mut agreeing = Vec::new();
             while let Some((id, called)) = calls.next().await {
                 // An empty acceptor links to anyone.
-                agreeing.extend(matches!(called, Ok(Connected { life: Some(_), .. })).then_some(id));
+                agreeing
+                    .extend(matches!(called, Ok(Connected { life: Some(_), .. })).then_some(id));
                 // One provider may run many machines, but only two of any one shard.
                 if view.latest().shards().iter().any(|shard| {
                     let witnesses = witnesses(&view, shard.id).into_iter();

@@ -22,8 +22,8 @@ const IN_FLIGHT: usize = std::mem::offset_of!(libc::tcp_info, tcpi_unacked) / 4;
 const ROUND_TRIP_US: usize = std::mem::offset_of!(libc::tcp_info, tcpi_rtt) / 4;
 const ROUND_TRIP_MIN_US: usize = std::mem::offset_of!(libc::tcp_info, tcpi_min_rtt) / 4;
 /// Its lower half.
-const ACKED_BYTES: usize =
-    std::mem::offset_of!(libc::tcp_info, tcpi_bytes_acked) / 4 + cfg!(target_endian = "big") as usize;
+const ACKED_BYTES: usize = std::mem::offset_of!(libc::tcp_info, tcpi_bytes_acked) / 4
+    + cfg!(target_endian = "big") as usize;
 
 sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, InfoWords);
 

@@ -34,7 +34,8 @@ pub struct Width {
 impl Width {
     /// Takes what each stream in use has done in the last `elapsed`, and returns how many to use.
     pub fn observe(&mut self, flows: &[Flow], elapsed: Duration) -> u8 {
-        let rate = flows.iter().map(|it| it.acked_bytes).sum::<u64>() as f64 / elapsed.as_secs_f64();
+        let rate =
+            flows.iter().map(|it| it.acked_bytes).sum::<u64>() as f64 / elapsed.as_secs_f64();
         let is_limited = flows.iter().any(is_backlogged) && !flows.iter().any(is_path_full);
         self.limited_samples = if is_limited { self.limited_samples + 1 } else { 0 };
         self.limit = self.limit.map(|(each, age)| (each, age + elapsed));

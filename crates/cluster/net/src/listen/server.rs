@@ -100,7 +100,15 @@ enum Admitted {
 impl Server {
     pub fn new(identity: Identity, status: StatusSource, routes: Arc<Routes>) -> Self {
         let (gatherings, open_links, guests) = Default::default();
-        Self { identity, status, routes, gatherings, open_links, guests, quiet_until: Instant::now().into() }
+        Self {
+            identity,
+            status,
+            routes,
+            gatherings,
+            open_links,
+            guests,
+            quiet_until: Instant::now().into(),
+        }
     }
 
     /// Dropping the set ends the connections that the port has passed on.
@@ -159,10 +167,12 @@ impl Server {
                 Ok(caller) => (Ok(life), Some(Admitted::ToNewLink(caller))),
                 Err(error) => (Err(error), None),
             },
-            Ok(Purpose::Stream { link, number }) => match self.admit_stream(&view, &cert, link, number) {
-                Ok(admitted) => (Ok(life), Some(admitted)),
-                Err(error) => (Err(error), None),
-            },
+            Ok(Purpose::Stream { link, number }) => {
+                match self.admit_stream(&view, &cert, link, number) {
+                    Ok(admitted) => (Ok(life), Some(admitted)),
+                    Err(error) => (Err(error), None),
+                }
+            }
             Err(error) => (Err(error), None),
         };
         let said = answer.as_ref().cloned().map_err(Error::to_string);
@@ -177,7 +187,9 @@ impl Server {
                 let error = place.run(link).await;
                 tracing::info!("the connection from {name} ended: {error}");
             }
-            Some(Admitted::ToOpenLink { growth, number, held }) => growth.arrive(number, stream, held),
+            Some(Admitted::ToOpenLink { growth, number, held }) => {
+                growth.arrive(number, stream, held)
+            }
             None => {}
         }
         Ok(())
@@ -191,7 +203,13 @@ impl Server {
         growth
     }
 
-    fn admit_stream(&self, view: &View, cert: &CertIdentity, link: u64, number: u32) -> Result<Admitted> {
+    fn admit_stream(
+        &self,
+        view: &View,
+        cert: &CertIdentity,
+        link: u64,
+        number: u32,
+    ) -> Result<Admitted> {
         let id: LinkId = (cert.keeper(view, "send messages")?.into(), link);
         let growth = self.open_links.lock().get(&id).and_then(Weak::upgrade);
         let (growth, held) = (growth.ok_or(Error::UnknownLink)?, growth::descriptors()?);

@@ -83,7 +83,9 @@ async fn a_peer_that_names_a_stream_which_is_not_there_loses_only_its_link() {
         let mut stream = raw::answer(&fixture, "acceptor-3").await.unwrap();
         assert_eq!(events.recv().await, Some(Event::Connected));
         stream.write_all(&raw::frame(&notice(kind, number))).await.unwrap();
-        assert!(tokio::time::timeout(Duration::from_secs(30), answer_pings(&mut stream)).await.is_ok());
+        assert!(
+            tokio::time::timeout(Duration::from_secs(30), answer_pings(&mut stream)).await.is_ok()
+        );
         assert_eq!(events.recv().await, Some(Event::Disconnected));
     }
 }

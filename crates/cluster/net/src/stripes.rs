@@ -25,6 +25,11 @@ use crate::{Error, Result, frame};
 /// Small beside a socket's buffer, and a whole number of TLS records.
 const STRIPE_BYTES: usize = 256 << 10;
 
+/// A stream that joins has stripes of this part of what it has carried. They grow about as fast as
+/// TCP's window does, so it does not hold up the others.
+const STRIPES_PER_WINDOW: usize = 16;
+const STRIPE_BYTES_MIN: usize = 2 << 10;
+
 /// How many stripes may wait for one connection: enough to keep its task busy.
 const QUEUED_STRIPES_MAX: usize = 4;
 
@@ -59,8 +64,8 @@ type Write = BoxFuture<'static, Result<()>>;
 pub struct Failures(mpsc::Receiver<Error>);
 
 struct Cursor {
-    /// How many streams are in use: always the first ones.
-    width: usize,
+    /// The size of the next stripe, for each stream in use. Those are always the first ones.
+    stripe_bytes: Vec<usize>,
     stream: usize,
     bytes_left: usize,
 }
@@ -81,11 +86,19 @@ pub fn split<S: AsyncRead + AsyncWrite + Send + 'static>(
 
 impl Cursor {
     fn new(width: usize) -> Self {
-        Self { width, stream: 0, bytes_left: STRIPE_BYTES }
+        Self { stripe_bytes: vec![STRIPE_BYTES; width], stream: 0, bytes_left: STRIPE_BYTES }
+    }
+
+    fn resize(&mut self, width: usize) {
+        self.stripe_bytes.resize(width, STRIPE_BYTES_MIN);
+        (self.stream, self.bytes_left) = (0, STRIPE_BYTES);
     }
 
     fn turn(&mut self) {
-        (self.stream, self.bytes_left) = ((self.stream + 1) % self.width, STRIPE_BYTES);
+        let last = &mut self.stripe_bytes[self.stream];
+        *last = STRIPE_BYTES.min(*last + *last / STRIPES_PER_WINDOW);
+        self.stream = (self.stream + 1) % self.stripe_bytes.len();
+        self.bytes_left = self.stripe_bytes[self.stream];
     }
 }
 
@@ -102,7 +115,7 @@ impl<S: AsyncRead + AsyncWrite + Send + 'static> Reader<S> {
         if !(1..=self.streams.len()).contains(&count) {
             return Err(wire::Malformed.into());
         }
-        self.cursor = Cursor::new(count);
+        self.cursor.resize(count);
         Ok(())
     }
 }
@@ -142,7 +155,7 @@ impl Writer {
     /// What follows is dealt over the first `count` streams, beginning with the first.
     pub fn use_streams(&mut self, count: usize) {
         assert!((1..=self.connections.len()).contains(&count));
-        self.cursor = Cursor::new(count);
+        self.cursor.resize(count);
     }
 
     pub async fn write(&mut self, pieces: impl Iterator<Item = Bytes>) {

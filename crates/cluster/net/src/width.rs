@@ -14,8 +14,8 @@ pub const STREAMS_MAX: u8 = 16;
 const WINDOW_BYTES: f64 = (2 << 20) as f64;
 /// With this much waiting, and as much getting through in a sample, a stream is at its limit.
 const BACKLOG_BYTES: u64 = 64 << 10;
-/// So many samples in a row outlast a burst, and TCP's slow start.
-const LIMITED_SAMPLES_MIN: u32 = 2;
+/// So many samples in a row, with the same streams, outlast a burst and TCP's slow start.
+const LIMITED_SAMPLES_MIN: u32 = 3;
 /// How long a limit that was found is believed. Finding it again slows the link for a second.
 const LIMIT_MEMORY: Duration = Duration::from_secs(600);
 /// A link narrows to the most that it needed in such a time, since idle streams start slowly.
@@ -23,6 +23,7 @@ const NARROWING_INTERVAL: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub struct Width {
+    streams: usize,
     limited_samples: u32,
     /// What each stream carried when the network held it back, in bytes a second, and how long ago.
     limit: Option<(f64, Duration)>,
@@ -37,7 +38,8 @@ impl Width {
         let rate =
             flows.iter().map(|it| it.acked_bytes).sum::<u64>() as f64 / elapsed.as_secs_f64();
         let is_limited = flows.iter().any(is_backlogged) && !flows.iter().any(is_path_full);
-        self.limited_samples = if is_limited { self.limited_samples + 1 } else { 0 };
+        let is_unchanged = std::mem::replace(&mut self.streams, flows.len()) == flows.len();
+        self.limited_samples = if is_limited && is_unchanged { self.limited_samples + 1 } else { 0 };
         self.limit = self.limit.map(|(each, age)| (each, age + elapsed));
         self.limit.take_if(|(_, age)| *age > LIMIT_MEMORY);
         if self.limited_samples >= LIMITED_SAMPLES_MIN {
@@ -120,7 +122,7 @@ mod tests {
     #[test]
     fn a_cap_on_each_stream_is_found_and_later_forgotten() {
         let mut link = Link::new(10.0, |_| ());
-        assert_eq!(link.offer(30.0, 2.0), 6);
+        assert_eq!(link.offer(30.0, 3.0), 6);
         assert_eq!(link.offer(30.0, 500.0), 6);
         link.each = 72.0;
         assert_eq!(link.offer(25.0, 200.0), 1);

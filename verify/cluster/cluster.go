@@ -114,13 +114,18 @@ func LiarBinary() string {
 	return cmp.Or(os.Getenv("BLINDLOG_LIAR_BIN"), filepath.Join(filepath.Dir(Binary()), "blindlog-liar"))
 }
 
-// Stop ends every process and frees the ports. The folder stays.
+// Stop ends every process and frees the ports. The folder stays, and its logs are copied
+// into $BLINDLOG_KEEP_LOGS if that is set.
 func (c *Cluster) Stop() {
 	c.Outside(nil).Kill()
 	for _, r := range c.relays {
 		r.close()
 	}
 	c.ports.release()
+	// Tests that pass show thin margins too, as by an election that nothing called for.
+	if kept := os.Getenv("BLINDLOG_KEEP_LOGS"); kept != "" {
+		_ = os.CopyFS(filepath.Join(kept, filepath.Base(c.Dir)), os.DirFS(filepath.Join(c.Dir, "run")))
+	}
 }
 
 // Config is the path of the cluster.toml that reaches every node directly, past all cuts.

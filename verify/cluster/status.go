@@ -4,8 +4,11 @@ package cluster
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"net"
 	"os/exec"
+	"syscall"
 	"time"
 )
 
@@ -95,10 +98,12 @@ func (c *Cluster) LeaderAmong(keepers Nodes) (leader *Node, err error) {
 	return leader, err
 }
 
-// AwaitHealthy waits until one keeper leads, the others stand by and all acceptors vote.
+// AwaitHealthy waits until one keeper leads, the others stand by, all take clients, and all acceptors vote.
 func (c *Cluster) AwaitHealthy() error {
 	if c.Sharded() {
-		return c.await("service in every shard", func(s survey) bool { return s.shardsInService() && s.leadersAreWhole() })
+		return c.await("service in every shard", func(s survey) bool {
+			return s.shardsInService() && s.leadersAreWhole() && c.Nodes.takeClients()
+		})
 	}
 	return c.AwaitInService(c.Nodes)
 }
@@ -110,8 +115,21 @@ func (c *Cluster) AwaitInService(nodes Nodes) error {
 		following := nodes.Where(func(n *Node) bool {
 			return status[n.Name] == "standby" || status[n.Name] == "voting"
 		})
-		return len(status.leaders(nodes)) == 1 && len(following) == len(nodes)-1 && report.leadersAreWhole()
+		return len(status.leaders(nodes)) == 1 && len(following) == len(nodes)-1 && report.leadersAreWhole() && nodes.takeClients()
 	})
+}
+
+// takeClients says whether each keeper that runs here has opened its port for clients, which it does last.
+func (nodes Nodes) takeClients() bool {
+	for _, n := range nodes.Keepers().Where((*Node).Running) {
+		conn, err := net.DialTimeout("tcp", n.Client, time.Second)
+		if err == nil {
+			conn.Close()
+		} else if errors.Is(err, syscall.ECONNREFUSED) {
+			return false
+		}
+	}
+	return true
 }
 
 // RequireWholeLeader fails unless a keeper leads that lacks no value.

@@ -3,6 +3,7 @@
 //! Keepers send it to each other, and sign it for the acceptors to relay across a cut. So providers
 //! see it, and it holds nothing that comes from a record. See `docs/leadership.md`.
 
+use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -78,4 +79,33 @@ pub struct Reading {
 
 impl Statement for Score {
     const LABEL: &'static str = "blindlog score";
+}
+
+/// For logs: the two readings, and then whatever is amiss.
+impl fmt::Display for Score {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "disk {}, link {}, {} acceptors late", self.disk, self.link, self.late.len())?;
+        let Ability { works, has_votes, takes_reads, is_current, is_whole, takes_puts } =
+            self.ability;
+        let parts = [
+            (works, "hung or cramped"),
+            (has_votes, "lacks votes"),
+            (takes_reads, "takes no reads"),
+            (is_current, "behind"),
+            (is_whole, "lacks values"),
+            (takes_puts, "takes no puts"),
+            (!self.is_impaired, "impaired"),
+        ];
+        parts.iter().filter(|(is_well, _)| !is_well).try_for_each(|(_, it)| write!(f, ", {it}"))
+    }
+}
+
+impl fmt::Display for Reading {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} ms", self.time.as_millis())?;
+        if self.asks_for_trial {
+            write!(f, " (asks for a trial at {} kB/s)", self.trial_bytes_per_second / 1000)?;
+        }
+        f.write_str(if self.passes_trial { " (passes the trial)" } else { "" })
+    }
 }

@@ -24,7 +24,7 @@ impl Keeper {
         let own = self.term.is_some().then_some(self.score);
         let leader = own.or_else(|| Some(self.other_leader(now)?.0));
         let rivals = Vec::from_iter(self.candidates(now).into_iter().filter_map(|(id, rival)| {
-            Some((id, lack_of(&leader?, &rival, &self.limits)?, rival.vain_terms))
+            Some((id, lack_of(&leader?, &rival, &self.limits)?, rival))
         }));
         let (candidacy, ballot) = (&mut self.candidacy, leader.and_then(|it| it.ballot));
         if std::mem::replace(&mut candidacy.ranked, ballot) != ballot {
@@ -45,18 +45,19 @@ impl Keeper {
             (candidacy.vain_terms, candidacy.takeover) = (0, None);
         }
 
-        for (turn, (heir, lack, vain_terms)) in (1..).zip(rivals) {
+        for (turn, (heir, lack, rival)) in (1..).zip(rivals) {
             let wait = match lack {
                 Lack::Ability(_) => self.limits.grace,
                 Lack::Speed(_) => self.limits.wait,
             };
-            let Some(overdue) = outranked_for.checked_sub(doubled(wait, vain_terms)) else {
+            let Some(overdue) = outranked_for.checked_sub(doubled(wait, rival.vain_terms)) else {
                 continue;
             };
             if own.is_some() && self.peers.others(now).any(|(id, _)| id == heir) {
-                return self.give_way(heir, lack, now);
+                return self.give_way((heir, rival), lack, now);
             } else if heir == self.settings.id && overdue >= self.limits.tick * 8 * turn {
-                tracing::warn!(trouble = %lack, "taking over from a leader that does worse");
+                let leader = leader.unwrap_or_default();
+                tracing::warn!(trouble = %lack, %leader, own = %rival, "taking over from a leader that does worse");
                 ballot.into_iter().for_each(|ballot| self.election.saw(ballot));
                 return self.campaign(now);
             }
@@ -92,6 +93,7 @@ impl Keeper {
         let turn = if is_lone_newcomer { LAST_TURN } else { better.len() as u32 };
         let has_turn = self.election.is_vacant(patience + timeout / 2 * turn, now);
         if goes_on || has_turn && !is_taken && !is_outdone {
+            tracing::info!(leader_hung_up = has_left, turn, own = %self.score, "the lead is vacant");
             self.campaign(now);
         }
     }
@@ -147,7 +149,7 @@ impl Keeper {
 
     pub(super) fn step_down(&mut self, reason: &str, now: Duration) {
         if let Some(term) = &self.term {
-            tracing::warn!(ballot = %term.leader().ballot(), reason, "stepping down");
+            tracing::warn!(ballot = %term.leader().ballot(), reason, own = %self.score, "stepping down");
             self.end_term(now);
         }
     }
@@ -172,11 +174,11 @@ impl Keeper {
         all
     }
 
-    fn give_way(&mut self, heir: KeeperId, lack: Lack, now: Duration) {
+    fn give_way(&mut self, (heir, rival): (KeeperId, Score), lack: Lack, now: Duration) {
         let term = self.term.as_mut().expect("the caller has a term");
         let Lead { ballot, serving, closing } = term.lead();
         if !closing {
-            tracing::warn!(%ballot, trouble = %lack, to = heir.0, "giving way to a keeper that will do better");
+            tracing::warn!(%ballot, trouble = %lack, to = heir.0, own = %self.score, %rival, "giving way to a keeper that will do better");
         }
         if serving {
             term.transfer_leadership(heir, true, context!(self, now));

@@ -52,6 +52,7 @@ impl Keeper {
         };
         let [disk_padding, link_padding] = self.scorer.complete(&mut own, &scene);
         self.score = own;
+        tracing::trace!(target: "scores", leads = own.ballot.is_some(), disk_padding, link_padding, "{own}");
 
         if own.ballot.is_some() && disk_padding > 0 {
             self.probe.hasten_disk_padding();

@@ -11,9 +11,10 @@ use nix::sys::socket::getsockopt;
 use nix::{getsockopt_impl, libc, sockopt_impl};
 use rustix::net::sockopt::{set_tcp_congestion, tcp_congestion};
 
-/// The part of `struct tcp_info` that Linux has had since 4.6. nix insists on getting all that it
+/// The part of `struct tcp_info` that Linux has had since 4.19. nix insists on getting all that it
 /// asks for, so libc's longer struct will not do.
-type InfoWords = [u32; 40];
+type InfoWords = [u32; DUPLICATES + 1];
+const DUPLICATES: usize = std::mem::offset_of!(libc::tcp_info, tcpi_dsack_dups) / 4;
 const RESENT: usize = std::mem::offset_of!(libc::tcp_info, tcpi_total_retrans) / 4;
 pub(crate) const UNSENT_BYTES: usize = std::mem::offset_of!(libc::tcp_info, tcpi_notsent_bytes) / 4;
 const SENT: usize = std::mem::offset_of!(libc::tcp_info, tcpi_data_segs_out) / 4;
@@ -24,6 +25,9 @@ sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, InfoWords);
 const HEAVY_LOSS_ONE_IN: u32 = 10;
 
 /// TCP segments that carried data. Those that were `resent` are among those `sent`.
+///
+/// One that the peer says it had already does not count as resent. TCP sends the last segment again
+/// whenever its acknowledgement is a little late, as it is while the peer waits for a disk or a core.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Segments {
     pub sent: u32,
@@ -46,11 +50,12 @@ impl LossMonitor {
     /// Returns the segments since the last call.
     pub fn sample(&mut self, socket: &impl AsFd) -> io::Result<Segments> {
         let info = getsockopt(socket, TcpInfo)?;
-        let total = Segments { sent: info[SENT], resent: info[RESENT] };
+        let resent = info[RESENT].wrapping_sub(info[DUPLICATES]);
+        let total = Segments { sent: info[SENT], resent };
         let last = std::mem::replace(&mut self.total, total);
         let new = Segments {
             sent: total.sent.wrapping_sub(last.sent),
-            resent: total.resent.wrapping_sub(last.resent),
+            resent: total.resent.wrapping_sub(last.resent).cast_signed().max(0).cast_unsigned(),
         };
         if self.episode.has_ended(new, info[UNSENT_BYTES] > 0) {
             Self::restart_bbr(socket)?;

@@ -23,9 +23,10 @@ impl Keeper {
     pub(super) fn rank(&mut self, elapsed: Duration, now: Duration) {
         let own = self.term.is_some().then_some(self.score);
         let leader = own.or_else(|| Some(self.other_leader(now)?.0));
-        let rivals = Vec::from_iter(self.candidates(now).into_iter().filter_map(|(id, rival)| {
-            Some((id, lack_of(&leader?, &rival, &self.limits)?, rival))
-        }));
+        let rivals =
+            Vec::from_iter(self.candidates(now).into_iter().filter_map(|(id, rival)| {
+                Some((id, lack_of(&leader?, &rival, &self.limits)?, rival))
+            }));
         let (candidacy, ballot) = (&mut self.candidacy, leader.and_then(|it| it.ballot));
         if std::mem::replace(&mut candidacy.ranked, ballot) != ballot {
             candidacy.outranked_for = Duration::ZERO;

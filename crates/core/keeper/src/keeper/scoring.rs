@@ -57,7 +57,8 @@ impl Keeper {
         if own.ballot.is_some() && disk_padding > 0 {
             self.probe.hasten_disk_padding();
         }
-        self.probe.sync(disk_padding, elapsed, &self.log, &mut self.out);
+        let end = self.others(now).map(|(_, it)| it.committed).fold(self.log.end(), Ord::max);
+        self.probe.sync(disk_padding, elapsed, (&self.log, end), &mut self.out);
         let padding = self.probe.send(link_padding, elapsed);
         let score = self.settings.signer().sign(own);
         for (id, _) in self.members.membership().positions() {

@@ -3,6 +3,7 @@
 
 use std::cmp::{Ordering, Reverse};
 use std::fmt;
+use std::time::Duration;
 
 use paxos::{Ability, KeeperId, Reading, Score};
 
@@ -110,11 +111,15 @@ impl Resource {
         }
     }
 
-    pub fn is_slow(self, score: &Score, limits: &Limits) -> bool {
+    pub fn slow_time(self, limits: &Limits) -> Duration {
         match self {
-            Self::Disk => score.disk.time > limits.slow_disk,
-            Self::Link => score.link.time > limits.slow_link,
+            Self::Disk => limits.slow_disk,
+            Self::Link => limits.slow_link,
         }
+    }
+
+    pub fn is_slow(self, score: &Score, limits: &Limits) -> bool {
+        self.of(score).time > self.slow_time(limits)
     }
 
     /// So slow that it costs the keeper its [`Ability`].
@@ -144,8 +149,6 @@ impl fmt::Display for Lack {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use paxos::Quorums;
 
     use super::*;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use paxos::messages::Probed;
-use paxos::{AcceptorId, AcceptorSet};
+use paxos::{AcceptorId, AcceptorSet, Slot};
 
 use super::gauge::Gauge;
 use super::jobs::Jobs;
@@ -16,7 +16,7 @@ use crate::job::{Done, Finished, Job, Lane};
 use crate::log::Log;
 use crate::outbox::{Outbox, Output};
 
-/// Between two syncs, unless they are padded or slow.
+/// Between two syncs while the log grows, unless they are padded or slow.
 const SYNC_TICKS: u32 = 4;
 /// TCP repairs most losses too soon for a probe to show them, yet with a tenth lost the 99th
 /// percentile of writes grows tenfold. So this part of the segments counts as a slow round trip.
@@ -26,13 +26,15 @@ const LEADER_WINDOW_BYTES_MIN: f64 = (1 << 20) as f64;
 
 pub(crate) struct Probe {
     limits: Limits,
-    /// The time for which this keeper has been running. If its process stands still, that says
-    /// nothing about its disk or its link. All times here go by it.
+    /// The time for which this keeper has been running. If its thread waits for a core or is busy,
+    /// that says nothing about its disk or its link. So a gap counts as one tick at most, which is too
+    /// little to make either seem slow. All times here go by it.
     clock: Duration,
     clock_set_at: Duration,
     sampled_at: Duration,
     disk: Gauge,
-    synced_at: Duration,
+    /// When the last sync began, and where the log then ended, as far as this keeper knew.
+    synced: (Duration, Slot),
     jobs: Jobs,
     stalled_for: Duration,
     /// By position.
@@ -68,7 +70,7 @@ impl Probe {
             clock_set_at: now,
             sampled_at: Duration::ZERO,
             disk: Gauge::default(),
-            synced_at: Duration::ZERO,
+            synced: Default::default(),
             jobs: Jobs::default(),
             stalled_for: Duration::ZERO,
             routes: vec![Route::default(); limits.quorums.positions().count()],
@@ -110,7 +112,8 @@ impl Probe {
     }
 
     pub fn handle_segments(&mut self, to: AcceptorId, sent: u32, resent: u32) {
-        let lost = f64::from(resent.min(sent)) / f64::from(sent.max(1));
+        // Under a light load, a single loss would pass for a high rate.
+        let lost = f64::from(resent.min(sent).saturating_sub(1)) / f64::from(sent.max(1));
         self.routes[to.index()].loss = self.limits.slow_link.mul_f64(lost / SLOW_LOSS);
     }
 
@@ -146,11 +149,20 @@ impl Probe {
         }
     }
 
-    pub fn sync(&mut self, bytes_per_second: u32, elapsed: Duration, log: &Log, out: &mut Outbox) {
+    /// An idle shard syncs seldom, as long as that is quick. Its first write ends the pause.
+    pub fn sync(
+        &mut self,
+        bytes_per_second: u32,
+        elapsed: Duration,
+        (log, end): (&Log, Slot),
+        out: &mut Outbox,
+    ) {
         let (limits, now, is_padded) = (&self.limits, self.clock, bytes_per_second > 0);
         self.disk.owe(is_padded.then_some(elapsed), limits);
-        if self.disk.is_idle() && (is_padded || now - self.synced_at >= limits.tick * SYNC_TICKS) {
-            self.synced_at = now;
+        let is_quiet = end == self.synced.1 && self.disk.last_time <= limits.slow_disk;
+        let pause = if is_quiet { limits.memory } else { limits.tick * SYNC_TICKS };
+        if self.disk.is_idle() && (is_padded || now - self.synced.0 >= pause) {
+            self.synced = (now, end);
             let (reader, bytes) =
                 (log.reader().clone(), self.disk.send(bytes_per_second, limits, now));
             let mut job =
@@ -251,8 +263,7 @@ impl Probe {
     }
 
     fn set_clock(&mut self, now: Duration) {
-        self.clock +=
-            (now - std::mem::replace(&mut self.clock_set_at, now)).min(self.limits.tick * 2);
+        self.clock += (now - std::mem::replace(&mut self.clock_set_at, now)).min(self.limits.tick);
     }
 
     fn those(&self, holds: impl Fn(AcceptorId, &Route) -> bool) -> AcceptorSet {

@@ -18,15 +18,18 @@ const WARM_UP: u32 = 5;
 const PASSING_LAG: u32 = 4;
 const FAILING_LAG: u32 = 6;
 
+/// See [`slowness`].
+const SLOW: u32 = 2;
+
 #[derive(Default)]
 pub(super) struct Trial {
     begun_at: Option<Duration>,
-    /// Of the present trial, or else the last: its rate, the leader's load, and whether that was slow.
+    /// Of the present trial, or else the last: its rate, the leader's load, and how slow that has been.
     bytes_per_second: u32,
     load: u32,
-    was_leader_slow: bool,
-    /// The leader was near enough to slow that its own padding might show it to be.
-    was_open: bool,
+    slowness: u32,
+    /// When the trial began, or the leader last grew slower.
+    renewed_at: Duration,
     ended_at: Duration,
     pause: Duration,
     wanted_at: Duration,
@@ -46,33 +49,34 @@ impl Trial {
         limits: &Limits,
         now: Duration,
     ) -> u32 {
-        let (load, is_leader_slow) =
-            (leader.link.trial_bytes_per_second, resource.is_slow(leader, limits));
-        let leader = resource.of(leader);
+        let load = leader.link.trial_bytes_per_second;
+        let (slowness, leader) = (slowness(resource, leader, limits), resource.of(leader));
         // Its rate as a leader may have been only one shard's part of the machine's.
         let retest = self.owed_bytes_per_second.map(|it| it.max(leader.trial_bytes_per_second / 2));
         let wanted = leader.asks_for_trial.then_some(leader.trial_bytes_per_second).max(retest);
-        let is_open = leader.time > limits.slow_link;
+        let has_failed = lag > limits.tick * FAILING_LAG;
         if wanted.is_some() {
             self.wanted_at = now;
-            let is_news = load < self.load / 2
-                || is_leader_slow && !self.was_leader_slow
-                || is_open && !self.was_open;
+            let is_news = load < self.load / 2 || slowness > self.slowness;
             let pause = if is_news { self.pause.min(limits.tick * WARM_UP) } else { self.pause };
-            if self.begun_at.is_none() && now - self.ended_at >= pause {
-                (self.begun_at, self.was_leader_slow, self.was_open) = (Some(now), false, false);
+            // One that had failed before it began would show nothing, and yet lengthen the pause.
+            if self.begun_at.is_none() && now - self.ended_at >= pause && !has_failed {
+                (self.begun_at, self.renewed_at, self.slowness) = (Some(now), now, 0);
             }
         } else if now - self.wanted_at > limits.memory {
             *self = Self::default();
         }
-        let Some(begun_at) = self.begun_at else { return 0 };
-        self.bytes_per_second = wanted.unwrap_or(self.bytes_per_second);
-        self.was_leader_slow |= is_leader_slow;
-        self.was_open |= is_open;
-        self.load = load;
-        let has_failed = lag > limits.tick * FAILING_LAG;
-        if !has_failed && now - begun_at < if self.was_open { limits.hung } else { limits.grace } {
-            return self.bytes_per_second;
+        if self.begun_at.is_none() {
+            return 0;
+        }
+        (self.bytes_per_second, self.load) = (wanted.unwrap_or(self.bytes_per_second), load);
+        if slowness > self.slowness {
+            (self.renewed_at, self.slowness) = (now, slowness);
+        }
+        let length = if self.slowness > 0 { limits.hung } else { limits.grace };
+        if !has_failed && now - self.renewed_at < length {
+            // One slow sync must not bring seconds of padding, which may well cause the next.
+            return self.bytes_per_second * u32::from(now - self.wanted_at <= limits.wait);
         }
         tracing::debug!(has_failed, self.bytes_per_second, ?lag, "ended a trial");
         // The debt fades, or a keeper with a smaller machine would never be done with trials.
@@ -107,7 +111,7 @@ impl Trial {
     }
 
     pub fn begin_term(&mut self, now: Duration) {
-        let inherited = (self.is_running() && self.was_leader_slow).then_some((now, now));
+        let inherited = (self.is_running() && self.slowness >= SLOW).then_some((now, now));
         *self = Self { inherited, ..Self::default() };
     }
 
@@ -120,4 +124,11 @@ impl Trial {
         });
         self.inherited.is_none()
     }
+}
+
+/// 1 for a leader so near to slow that its own padding might show it to be, [`SLOW`] for one that is,
+/// and one more each time that its time doubles.
+fn slowness(resource: Resource, leader: &Score, limits: &Limits) -> u32 {
+    let (time, slow) = (resource.of(leader).time, resource.slow_time(limits));
+    [limits.slow_link, slow, slow * 2, slow * 4].iter().filter(|&&step| time > step).count() as u32
 }

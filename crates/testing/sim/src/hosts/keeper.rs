@@ -33,6 +33,8 @@ pub struct KeeperHost {
     pub served: [Duration; 2],
     /// The longest that a client has waited here. One that was refused has waited for ever.
     pub longest_wait: Duration,
+    /// The padding of each sync that has probed its disk.
+    pub probes: Vec<u64>,
     index: Arc<MemoryIndex>,
     /// Whether the store has an excuse for being damaged.
     harmed: bool,
@@ -89,6 +91,7 @@ impl KeeperHost {
             machine: Machine::new(Node::Keeper(id), cx),
             served: [Duration::ZERO; 2],
             longest_wait: Duration::ZERO,
+            probes: Vec::new(),
             index: Arc::default(),
             harmed: false,
             has_harmed_values: false,
@@ -220,6 +223,7 @@ impl KeeperHost {
                 let unwritten = process.reader.usage().unwritten_bytes;
                 let (lane, dealt_from) = (job.lane, process.reader.usage().dealt_from);
                 let padding_bytes = job.padding_bytes as u64;
+                self.probes.extend((lane == keeper::Lane::Probe).then_some(padding_bytes));
                 let done = job.run();
                 let usage = process.reader.usage();
                 if usage.dealt_from != dealt_from {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use config::Tuning;
+use keeper::Input;
 use liar::{Lie, Loot, Plot};
 use paxos::KeeperId;
 use rand::RngExt;
@@ -29,6 +30,58 @@ fn equal_machines_keep_their_leader_in_a_thousand_seeds() {
             scope.spawn(move || (first..1000).step_by(4).for_each(overload_equal_machines));
         }
     });
+}
+
+/// Each answer to its probes waits in its mailbox until its thread runs again.
+#[test]
+fn a_leader_that_waits_for_a_core_does_not_blame_its_link() {
+    let mut story = busy();
+    let (leader, ballot) = (Node::Keeper(story.leader()), story.highest_ballot());
+    for _ in 0..30 {
+        story.world.machine(leader).0.paused_until = story.world.cx.now + 140 * MS;
+        story.wait(160 * MS);
+    }
+    assert_eq!(story.highest_ballot(), ballot);
+}
+
+/// It sends so little that one segment is a twentieth.
+#[test]
+fn a_leader_that_loses_a_stray_packet_does_not_blame_its_link() {
+    let mut story = busy();
+    let (leader, ballot) = (usize::from(story.leader().0), story.highest_ballot());
+    for _ in 0..12 {
+        for node in acceptors(1..=7) {
+            let segments = Input::Segments { to: node.id(), sent: 20, resent: 1 };
+            story.world.keepers[leader].deliver(segments, &mut story.world.cx);
+        }
+        story.wait(250 * MS);
+    }
+    assert_eq!(story.highest_ballot(), ballot);
+}
+
+#[test]
+fn one_stall_of_a_shared_disk_brings_little_padding() {
+    let mut story = busy();
+    let until = story.world.cx.now + 500 * MS;
+    story.world.keepers.iter_mut().for_each(|host| host.machine.disk_stalled_until = until);
+    story.require_no_election(6 * SECOND, Cured);
+    let padding_bytes: u64 = story.world.keepers.iter().flat_map(|host| &host.probes).sum();
+    assert!(padding_bytes < 64 << 20, "{padding_bytes}");
+}
+
+#[test]
+fn an_idle_shard_seldom_syncs_and_its_first_write_finds_a_hung_disk() {
+    let mut story = busy();
+    story.world.are_clients_away = true;
+    story.wait(5 * SECOND);
+    story.world.keepers.iter_mut().for_each(|host| host.probes.clear());
+    story.wait(10 * SECOND);
+    let counts = Vec::from_iter(story.world.keepers.iter().map(|host| host.probes.len()));
+    assert!(counts.iter().all(|&count| count <= 4), "{counts:?}");
+    let [leader, slow, healthy] = story.keepers();
+    story.afflict([leader, slow].map(Node::Keeper), Sync(NEVER));
+    story.world.are_clients_away = false;
+    story.require_heir(&[healthy], Sync(NEVER));
 }
 
 #[test]

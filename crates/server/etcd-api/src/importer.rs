@@ -1,12 +1,14 @@
 //! An [`Importer`] is a connection that sends as much as it may, and so slows down if it is kept waiting.
 //!
 //! Refusing its writes would shed no load, since more wait behind them. So those that the keeper has no
-//! room for wait here, and are offered again as its others are answered.
+//! room for wait here, and are offered again as its others are answered. If one waits in vain, the
+//! connection does not slow down enough, and its caller is better off told at once.
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use keeper::Refusal;
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
@@ -15,19 +17,18 @@ use crate::quota::SMALL_BYTES_MAX;
 /// A connection imports if the keeper holds this many of its writes, or it has this much in large ones.
 const WRITES_MIN: usize = 128;
 const LARGE_BYTES_MIN: usize = 2 << 20;
-/// With less left of its deadline, a caller is better off told: at once of a large write, and of
-/// a small one after a short wait.
-const TIME_TO_SPARE: Duration = Duration::from_secs(12);
-const SHORT_WAIT: Duration = Duration::from_secs(1);
-/// A write is offered again at least this often, and for so long at most.
+/// A write is offered again at least this often. That ends after this long, or half its deadline.
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
-const RETRY_TIME: Duration = Duration::from_secs(60);
+const RETRY_TIME_MAX: Duration = Duration::from_secs(60);
+/// A connection that did not slow down is believed again after this long without a refusal.
+const CALM_TIME: Duration = Duration::from_millis(2500);
 
 #[derive(Default)]
 pub struct Importer {
     at_keeper: AtomicUsize,
     large_bytes: AtomicUsize,
     answered: Notify,
+    refusing_until: Mutex<Option<Instant>>,
 }
 
 /// Adds to a count until it is dropped.
@@ -58,6 +59,7 @@ impl Importer {
         let large = (bytes > SMALL_BYTES_MAX).then(|| Counted::new(&self.large_bytes, bytes));
         let is_bulk = || large.is_some() && self.large_bytes.load(Relaxed) >= LARGE_BYTES_MIN;
         let (mut was_bulk, began) = (is_bulk(), Instant::now());
+        let patience = deadline.map_or(RETRY_TIME_MAX, |at| RETRY_TIME_MAX.min((at - began) / 2));
         loop {
             let at_keeper = Counted::new(&self.at_keeper, 1);
             match write().await {
@@ -69,21 +71,21 @@ impl Importer {
                     return outcome;
                 }
             }
-            let now = Instant::now();
             was_bulk |= is_bulk();
-            let has_many = self.at_keeper.load(Relaxed) >= WRITES_MIN;
-            let waited = now - began;
-            let waits = match deadline.is_none_or(|at| at > now + TIME_TO_SPARE) {
-                true => (was_bulk || has_many) && waited < RETRY_TIME,
-                false => has_many && waited < SHORT_WAIT,
-            };
-            if !waits {
+            let imports = was_bulk || self.at_keeper.load(Relaxed) >= WRITES_MIN;
+            if !imports || self.is_refusing(began.elapsed() >= patience) {
                 return Err(Refusal::Busy);
             }
             has_begun.store(false, Relaxed);
             _ = Box::pin(timeout(RETRY_INTERVAL, self.answered.notified())).await;
             has_begun.store(true, Relaxed);
         }
+    }
+
+    fn is_refusing(&self, has_waited_in_vain: bool) -> bool {
+        let (mut until, now) = (self.refusing_until.lock(), Instant::now());
+        *until = (has_waited_in_vain || *until > Some(now)).then_some(now + CALM_TIME);
+        until.is_some()
     }
 }
 
@@ -109,12 +111,28 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn only_an_import_waits_and_for_long_only_if_it_has_the_time() {
+    async fn only_an_import_waits_and_only_for_half_its_deadline() {
         assert_eq!(refused(100, 8 << 10, 50, 60).await, 50);
         assert_eq!(refused(2000, 8 << 10, 200, 60).await, 0);
         assert_eq!(refused(800, 8 << 10, 200, 5).await, 0);
         assert!(refused(2000, 8 << 10, 200, 5).await > 0);
         assert_eq!(refused(8, 1 << 20, 1, 60).await, 0);
-        assert_eq!(refused(8, 1 << 20, 1, 5).await, 7);
+        assert_eq!(refused(8, 1 << 20, 1, 5).await, 0);
+        assert_eq!(refused(8, 1 << 20, 1, 1).await, 6);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn once_a_write_has_waited_in_vain_the_next_are_refused_at_once() {
+        let (importer, has_begun) = (Importer::default(), AtomicBool::new(true));
+        let seconds_to_refusal = async |pause_seconds| {
+            tokio::time::sleep(Duration::from_secs(pause_seconds)).await;
+            let (began, write) = (Instant::now(), || async { Err::<(), _>(Refusal::Busy) });
+            let deadline = Some(began + Duration::from_secs(5));
+            importer.offer(LARGE_BYTES_MIN, deadline, &has_begun, write).await.unwrap_err();
+            began.elapsed().as_secs()
+        };
+        for (pause_seconds, seconds) in [(0, 2), (2, 0), (2, 0), (3, 2)] {
+            assert_eq!(seconds_to_refusal(pause_seconds).await, seconds);
+        }
     }
 }

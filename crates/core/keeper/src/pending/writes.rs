@@ -367,7 +367,12 @@ impl Writes {
         {
             self.answer(excess, Err(Refusal::Busy), out);
         }
-        if std::mem::take(&mut self.latest.was_busy) || self.unsent.len() < unsent_before {
+        let is_hopeless = self.latest.overload.keeps_growing(self.unsent.bytes(), tuning, now)
+            && self.unsent.oldest().is_some_and(|it| now - it.arrived_at > timeout / 10);
+        if std::mem::take(&mut self.latest.was_busy)
+            || self.unsent.len() < unsent_before
+            || is_hopeless
+        {
             self.latest.overload.note_refusal(tuning, now);
         }
     }

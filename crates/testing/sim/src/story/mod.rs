@@ -10,6 +10,8 @@ mod crashes;
 #[cfg(test)]
 mod fitness_scripts;
 #[cfg(test)]
+mod flow;
+#[cfg(test)]
 mod full_disks;
 #[cfg(test)]
 mod leader_transfers;

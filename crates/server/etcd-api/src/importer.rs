@@ -28,7 +28,8 @@ pub struct Importer {
     at_keeper: AtomicUsize,
     large_bytes: AtomicUsize,
     answered: Notify,
-    refusing_until: Mutex<Option<Instant>>,
+    /// The longest that a write has lately waited in vain, and the last refusal since.
+    in_vain: Mutex<Option<(Duration, Instant)>>,
 }
 
 /// Adds to a count until it is dropped.
@@ -73,7 +74,7 @@ impl Importer {
             }
             was_bulk |= is_bulk();
             let imports = was_bulk || self.at_keeper.load(Relaxed) >= WRITES_MIN;
-            if !imports || self.is_refusing(began.elapsed() >= patience) {
+            if !imports || self.is_refusing(began.elapsed(), patience) {
                 return Err(Refusal::Busy);
             }
             has_begun.store(false, Relaxed);
@@ -82,10 +83,14 @@ impl Importer {
         }
     }
 
-    fn is_refusing(&self, has_waited_in_vain: bool) -> bool {
-        let (mut until, now) = (self.refusing_until.lock(), Instant::now());
-        *until = (has_waited_in_vain || *until > Some(now)).then_some(now + CALM_TIME);
-        until.is_some()
+    fn is_refusing(&self, waited: Duration, patience: Duration) -> bool {
+        let (mut in_vain, now) = (self.in_vain.lock(), Instant::now());
+        let earlier = in_vain.filter(|&(_, at)| now - at < CALM_TIME).map(|(wait, _)| wait);
+        let longest = earlier.max((waited >= patience).then_some(waited));
+        // A hasty call must not get the patient ones of its connection refused.
+        let Some(longest) = longest.filter(|&it| patience <= it * 2) else { return false };
+        *in_vain = Some((longest, now));
+        true
     }
 }
 

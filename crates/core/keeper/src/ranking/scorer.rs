@@ -119,8 +119,12 @@ impl Scorer {
             let carried = self.carried[resource as usize].per_second(total, lately..lately, now);
             if own.ballot.is_none() {
                 // A keeper that could not take over has nothing to show.
-                let leader =
+                let mut leader =
                     scene.leader.filter(|it| it.ability <= own.ability).unwrap_or_default();
+                // A link that holds the leader back has a queue. If it is hardly slower than this idle
+                // one, something else does, and if that is a processor the padding would add to it.
+                leader.link.asks_for_trial &= trial.is_running()
+                    || leader.link.time > own.link.time * 3 / 2 + limits.tick / 3;
                 let padding = trial.take(resource, &leader, lag, limits, now);
                 let asked = resource.of(&leader);
                 // A lag takes time to show when the rate has just risen.

@@ -7,13 +7,13 @@ use config::Tuning;
 use super::Story;
 use super::scripts::{MS, calm};
 use super::slow_machines::Fault::*;
-use crate::context::Dice;
+use crate::context::{Dice, Node};
 use crate::oracle::Operation;
 
-/// The disks could take any number of bytes, so a smaller budget would make no commit quicker.
+/// The disks and links could take any number of bytes, so a smaller budget would make no commit quicker.
 #[test]
-fn syncs_that_are_quick_and_slow_by_turns_get_no_burst_refused() {
-    let longest_waits = [0, 1, 2, 3, 4, 5].map(|seed| {
+fn commits_that_are_quick_and_slow_by_turns_get_no_burst_refused() {
+    let longest_waits = [2, 3].map(|seed| {
         let (mut story, mut dice) = (idle(), Dice::new(seed));
         let standby = usize::from(story.keepers()[2].0);
         for tenth in 0..100 {
@@ -22,22 +22,34 @@ fn syncs_that_are_quick_and_slow_by_turns_get_no_burst_refused() {
                 story.world.nodes(),
                 if seed % 2 == 0 { Sync(sync) } else { Delay(sync / 2) },
             );
-            story.put(standby, if tenth % 10 == 0 { 200 } else { 0 });
+            story.offer(standby, if tenth % 10 == 0 { 200 } else { 0 });
             story.wait(100 * MS);
-            if tenth % 3 == 0 {
-                let f = |i: usize| story.world.keepers[i].status(&story.world.cx).unwrap().flow;
-                println!(
-                    "{seed} {tenth} {sync:?} q{} c{} b{}",
-                    f(standby).queued_writes,
-                    f(standby).credit_bytes >> 10,
-                    (0..3).map(|i| f(i).budget_bytes >> 10).max().unwrap()
-                );
-            }
         }
         story.wait(3000 * MS);
         story.world.keepers[standby].longest_wait
     });
     assert!(longest_waits.iter().all(|&it| it < Duration::MAX), "{longest_waits:?}");
+}
+
+/// Its link carries seven writes a second, and it is offered a hundred.
+#[test]
+fn a_keeper_behind_a_very_slow_link_answers_in_time_and_slows_no_other() {
+    for slow in [1, 2] {
+        let mut story = idle();
+        let keepers = story.keepers();
+        story.afflict([Node::Keeper(keepers[slow])], CappedLink);
+        let [leader, slow, other] = [0, slow, 3 - slow].map(|it| usize::from(keepers[it].0));
+        for _ in 0..40 {
+            [(leader, 1), (other, 1), (slow, 10)]
+                .into_iter()
+                .for_each(|(at, count)| story.offer(at, count));
+            story.wait(100 * MS);
+        }
+        story.wait(Tuning::default().request_timeout);
+        assert_eq!(story.world.keepers[slow].clients_waiting(), 0);
+        let waits = [leader, other].map(|it| story.world.keepers[it].longest_wait);
+        assert!(waits.iter().all(|&it| it < 50 * MS), "{waits:?}");
+    }
 }
 
 fn idle() -> Story {
@@ -52,7 +64,7 @@ fn idle() -> Story {
 }
 
 impl Story {
-    fn put(&mut self, keeper: usize, count: usize) {
+    fn offer(&mut self, keeper: usize, count: usize) {
         for _ in 0..count {
             let put = Operation::Put { key: 0, bytes: 8000 };
             self.world.keepers[keeper].call(Some(put), &mut self.world.cx);

@@ -26,6 +26,8 @@ pub struct Cluster {
     pub version: u64,
     /// Each version that changes this has every record dealt afresh.
     pub redeals: u32,
+    /// It need not be one of [`PROTOCOLS`](crate::PROTOCOLS).
+    pub protocol: u32,
     pub partitioning: Partitioning,
     pub tuning: Tuning,
     pub revoked_keys: BTreeSet<KeyId>,
@@ -87,6 +89,9 @@ impl Cluster {
             Err(cause) => return Err(Error::Malformed { path, cause: Box::new(cause) }),
         };
         (0..=u16::MAX).zip(&mut layout.shards).for_each(|(id, shard)| shard.id = ShardId(id));
+        if !is_earlier {
+            layout.clients.iter_mut().for_each(Client::take_wildcards);
+        }
         // A layout takes integers beyond TOML's 63 bits. Nothing that reads the text later does.
         let table: toml::Table = match text.parse() {
             Ok(table) => table,
@@ -111,6 +116,7 @@ impl Cluster {
             founders: layout.founders,
             version: layout.version,
             redeals: layout.redeals,
+            protocol: layout.protocol,
             partitioning: Partitioning {
                 shards: layout.shards.len(),
                 depth: layout.partition_depth,

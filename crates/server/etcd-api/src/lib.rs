@@ -5,6 +5,7 @@
 //! A write is never answered with DEADLINE_EXCEEDED or CANCELLED, which would make a stock client
 //! send it again.
 
+mod administration;
 mod admission;
 mod answer;
 mod arrivals;
@@ -14,9 +15,12 @@ mod closing;
 mod cluster;
 mod connection;
 mod cork;
+mod deletion;
 mod errors;
 mod fetching;
+mod gateway;
 mod grpc;
+mod gzip;
 mod importer;
 mod inflow;
 mod keepalive;
@@ -136,6 +140,10 @@ pub async fn serve(
 }
 
 impl Api {
+    fn txn_limits(&self) -> config::TxnLimits {
+        self.host.identity().view().committed_or_file().tuning.txn_limits()
+    }
+
     async fn until_closing(&self) {
         self.closing.until_begun().await;
     }

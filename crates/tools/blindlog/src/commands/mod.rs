@@ -6,6 +6,7 @@ pub mod cert;
 pub mod declare_lost;
 pub mod dev;
 pub mod disk_key;
+pub mod erase;
 pub mod fetch;
 pub mod import;
 pub mod init;
@@ -19,6 +20,7 @@ pub mod restore;
 pub mod serve;
 pub mod site_key;
 pub mod status;
+pub mod upgrade;
 
 use anyhow::{Context, Result};
 use config::{Cluster, Node};

@@ -39,7 +39,8 @@ impl Width {
             flows.iter().map(|it| it.acked_bytes).sum::<u64>() as f64 / elapsed.as_secs_f64();
         let is_limited = flows.iter().any(is_backlogged) && !flows.iter().any(is_path_full);
         let is_unchanged = std::mem::replace(&mut self.streams, flows.len()) == flows.len();
-        self.limited_samples = if is_limited && is_unchanged { self.limited_samples + 1 } else { 0 };
+        self.limited_samples =
+            if is_limited && is_unchanged { self.limited_samples + 1 } else { 0 };
         self.limit = self.limit.map(|(each, age)| (each, age + elapsed));
         self.limit.take_if(|(_, age)| *age > LIMIT_MEMORY);
         if self.limited_samples >= LIMITED_SAMPLES_MIN {

@@ -234,7 +234,7 @@ async fn grow(
     };
     loop {
         let missing = growth.wanted_beyond(count).await - count;
-        let outcomes = join_all(numbers.by_ref().take(missing.into()).map(|it| add(it))).await;
+        let outcomes = join_all(numbers.by_ref().take(missing.into()).map(&add)).await;
         count += outcomes.iter().flatten().count() as u8;
         let Some(error) = outcomes.into_iter().find_map(Result::err) else {
             tracing::info!("a link to {name} has grown to {count} streams");

@@ -53,8 +53,10 @@ impl Leader {
             let has_names =
                 link.told_veterans.includes(self.veterans) || link.veterans.includes(self.veterans);
             let (now, told, stored) = (self.secured(), link.told_secured, link.secured);
+            // A committed slot needs no more votes, but an opening that lists it does.
+            let settled = if self.is_established() { self.committed } else { Slot(0) };
             told.end < now.end.min(sent) && stored.end >= told.end
-                || told.firm_end.max(self.committed) < now.firm_end.min(sent)
+                || told.firm_end.max(settled) < now.firm_end.min(sent)
                     && stored.firm_end >= told.firm_end
                 || link.has_opening && self.committed < sent && !has_names
         })

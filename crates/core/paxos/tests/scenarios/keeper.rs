@@ -27,6 +27,8 @@ pub struct Keeper {
     pub is_alone: bool,
     /// Otherwise that standby is in another zone.
     pub has_only_neighbour: bool,
+    /// Otherwise it proposes a slot as it opens its term.
+    pub is_patient: bool,
     quorums: Quorums,
     values: Values,
     /// The opening that it began from.
@@ -69,6 +71,7 @@ impl Keeper {
             diary: Vec::new(),
             copies: Vec::new(),
             is_alone: false,
+            is_patient: false,
             has_only_neighbour: false,
             quorums,
             values,
@@ -327,7 +330,9 @@ impl Keeper {
             Recovery::Done => {
                 self.diary.push(format!("finds slot {slot} free, and opens its term there"));
                 self.recovering = false;
-                self.write(1, 0);
+                if !self.is_patient {
+                    self.write(1, 0);
+                }
                 return false;
             }
             Recovery::StartOver(trim) => {

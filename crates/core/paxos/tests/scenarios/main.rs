@@ -88,6 +88,8 @@ enum Command {
     Alone,
     /// From now on only a standby in the leader's zone answers, so slots are locally secured.
     Neighbour,
+    /// It proposes nothing as it opens its term, like a real keeper.
+    Patient,
     /// Each restarts between two of the writes that its next Accept causes.
     Tear(Ids),
     /// Proposes a slot that deletes the value of this one.
@@ -185,6 +187,7 @@ impl Stage {
             }
             Command::Alone => keeper.is_alone = true,
             Command::Neighbour => keeper.has_only_neighbour = true,
+            Command::Patient => keeper.is_patient = true,
             Command::Tear(ids) => keeper.tear(ids, acceptors),
             Command::Lose(ids) => keeper.lose(ids),
             Command::Overtake(ids) => keeper.overtake(ids),

@@ -66,24 +66,24 @@ fn a_keeper_that_starts_over_is_not_outrun_by_the_trim_point() {
     assert!(story.world.cx.now - since < 1000 * MS, "it got there only by luck");
 }
 
-/// Nobody waits for its syncs, and with small files each write takes only a few entries.
+/// Nobody waits for its syncs, and while there is log to trim each write takes only a few entries.
 #[test]
 fn a_standby_that_is_fed_writes_as_fast_as_the_backup() {
-    let mut story = calm(Tuning { segment_bytes: 6000, ..Tuning::default() }, |_| {});
+    let small = Tuning { segment_bytes: 600, log_bytes_floor: 0, ..Tuning::default() };
+    let tuning = Tuning { history_bytes: Some(0), ..small };
+    let mut story = calm(tuning, |it| (it.latency, it.job_time) = (MS / 4, MS / 10));
     story.require_service("the first start");
     story.wait(5000 * MS);
-    let leader = usize::from(story.leader().0);
-    for key in 0..100 {
-        let put = crate::oracle::Operation::Put { key, bytes: 4000 };
+    let (leader, mut lag_max) = (usize::from(story.leader().0), 0);
+    for key in (0..16).cycle().take(500) {
+        let put = crate::oracle::Operation::Put { key, bytes: 900 };
         story.world.keepers[leader].call(Some(put), &mut story.world.cx);
-        story.wait(4 * MS);
+        story.wait(2 * MS);
+        let statuses = story.world.keepers.iter().filter_map(|host| host.status(&story.world.cx));
+        let slowest = statuses.map(|it| it.applied).min().unwrap();
+        lag_max = lag_max.max(story.world.cx.oracle.votes.end() - slowest);
     }
-    let end = story.world.cx.oracle.votes.end();
-    story.wait(100 * MS);
-    let unwritten = story.world.keepers.iter().map(|host| host.usage().unwrap().unwritten_bytes);
-    assert_eq!(unwritten.max(), Some(0));
-    let applied = story.world.keepers.iter().map(|host| host.snapshot().unwrap().applied());
-    assert!(applied.min() >= Some(end));
+    assert!(lag_max < 50, "a standby was {lag_max} slots behind");
 }
 
 #[test]

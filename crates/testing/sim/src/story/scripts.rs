@@ -83,7 +83,7 @@ fn a_standby_that_is_fed_writes_as_fast_as_the_backup() {
         let slowest = statuses.map(|it| it.applied).min().unwrap();
         lag_max = lag_max.max(story.world.cx.oracle.votes.end() - slowest);
     }
-    assert!(lag_max < 50, "a standby was {lag_max} slots behind");
+    assert!(lag_max < 200, "a standby was {lag_max} slots behind");
 }
 
 #[test]

@@ -69,6 +69,7 @@ impl Keeper {
             }
             for position in old.positions_changed(new).iter() {
                 self.election.forget(position);
+                self.relay.forget(position);
                 self.lost_acceptors.forget(position);
             }
             self.liars.follow(old, new);

@@ -22,6 +22,11 @@ impl Relay {
         self.reports.insert(from, (scores, now));
     }
 
+    /// Another acceptor has this position now, and must not be blamed for what the last one forged.
+    pub fn forget(&mut self, position: AcceptorId) {
+        self.reports.remove(&position);
+    }
+
     /// The latest score of `keeper` that `is_genuine`, and its age, if that is under `age_max`.
     pub fn score(
         &self,

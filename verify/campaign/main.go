@@ -3,6 +3,7 @@
 //
 //	go run ./campaign -soak 1000 -parallel 4
 //	go run ./campaign -ids -parallel 4
+//	go run ./campaign -leases -parallel 4
 //	go run ./campaign -shards 4 -parallel 4
 //	go run ./campaign -steps 1000 -only ^steps -parallel 4
 package main
@@ -21,6 +22,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"blindlog/verify/leased"
 	"blindlog/verify/load"
 	"blindlog/verify/trial"
 )
@@ -40,6 +42,7 @@ func main() {
 	// control or catching up. See journal/fault-campaign.md.
 	heavy := flag.Bool("heavy", false, "300 clients that never pause, instead of about 1,000 requests a second")
 	ids := flag.Bool("ids", false, "give every write a request id, and send it again until it is answered")
+	leases := flag.Bool("leases", false, "hold, renew, revoke and abandon leases throughout")
 	parallel := flag.Int("parallel", 1, "clusters at a time")
 	shards := flag.Int("shards", 1, "logs in each cluster; more than one adds the rounds that move them")
 	cache := flag.String("cache", "", "the keepers' cache_bytes. With 64KiB nearly every read is of the disk, and writes step aside")
@@ -80,14 +83,18 @@ func main() {
 			continue
 		}
 		clusters.Go(func() error {
-			report, err := trial.Run(options, r.script)
+			script := r.script
+			if *leases {
+				script = leased.Beside(script)
+			}
+			report, err := trial.Run(options, script)
 			mutex.Lock()
 			defer mutex.Unlock()
 			results = append(results, result{r.part, report, err != nil})
 			fmt.Printf("%6.0fs  %-22s %-6s %3d faults %8d requests  ",
 				time.Since(began).Seconds(), r.name(), sharing, report.Faults, report.Requests)
 			if err != nil {
-				fmt.Printf("FAILED (again: -seed %d -soak %d -steps %d -shards %d -heavy=%t -ids=%t -cache=%s -only '^%s$')\n%v\n", *seed, *soakFaults, *stepFaults, *shards, *heavy, *ids, *cache, r.name(), err)
+				fmt.Printf("FAILED (again: -seed %d -soak %d -steps %d -shards %d -heavy=%t -ids=%t -leases=%t -cache=%s -only '^%s$')\n%v\n", *seed, *soakFaults, *stepFaults, *shards, *heavy, *ids, *leases, *cache, r.name(), err)
 			} else {
 				fmt.Println("ok")
 			}

@@ -22,10 +22,15 @@ const requestsPerSeed = 500
 
 type message interface{ String() string }
 
+type response interface {
+	message
+	GetHeader() *pb.ResponseHeader
+}
+
 // pair is an etcd and a blindlog that have been sent the same requests.
 type pair struct {
-	etcd     pb.KVClient
-	keepers  []pb.KVClient
+	etcd     *clientv3.Client
+	keepers  []*clientv3.Client
 	sent     int
 	revision int64
 	errors   map[string]int // how often each was the answer
@@ -36,12 +41,12 @@ type pair struct {
 
 func startPair(t *testing.T) *pair {
 	etcd := startEtcd(t)
-	p := &pair{etcd: clientv3.RetryKVClient(etcd), errors: map[string]int{}}
+	p := &pair{etcd: etcd, errors: map[string]int{}}
 	p.etcdWatch = pb.NewWatchClient(etcd.ActiveConnection())
 	c := cluster.ForTest(t, cluster.Options{})
 	for _, keeper := range c.Keepers() {
 		client := connect(t, c, keeper)
-		p.keepers = append(p.keepers, clientv3.RetryKVClient(client))
+		p.keepers = append(p.keepers, client)
 		p.keeperWatches = append(p.keeperWatches, pb.NewWatchClient(client.ActiveConnection()))
 	}
 	return p
@@ -63,11 +68,9 @@ func (p *pair) send(t *testing.T, request message) {
 }
 
 // ask returns the whole answer as text, except for what names the server.
-func ask(ctx context.Context, kv pb.KVClient, request message) (answer string, revision int64, err error) {
-	var response interface {
-		message
-		GetHeader() *pb.ResponseHeader
-	}
+func ask(ctx context.Context, client *clientv3.Client, request message) (answer string, revision int64, err error) {
+	kv := clientv3.RetryKVClient(client)
+	var response response
 	switch r := request.(type) {
 	case *pb.RangeRequest:
 		response, err = kv.Range(ctx, r, patient...)
@@ -79,6 +82,8 @@ func ask(ctx context.Context, kv pb.KVClient, request message) (answer string, r
 		response, err = kv.Txn(ctx, r, patient...)
 	case *pb.CompactionRequest:
 		response, err = kv.Compact(ctx, r, patient...)
+	default:
+		response, err = askOfLeases(ctx, clientv3.RetryLeaseClient(client), request)
 	}
 	if err != nil {
 		return err.Error(), 0, err

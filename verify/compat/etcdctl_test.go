@@ -39,7 +39,11 @@ func TestEtcdctl(t *testing.T) {
 		{command: "endpoint health --cluster", output: `^(\S+ is healthy.*\n){3}$`},
 		{command: "member list", output: `^(\d, started, keeper-\w+, https://\S+, https://\S+, false\n){3}$`},
 		{command: "alarm list", output: `^$`},
-		{command: "lease grant 60", output: unsupported, fails: true},
+		{command: "lease grant 600", output: `^lease \w+ granted with TTL\(600s\)\n$`},
+		{command: "lock ward /bin/echo held", output: `^held\n$`},
+		{command: "lease list", output: `^found [12] leases\n`},
+		{command: "lease timetolive 7", output: `already expired`},
+		{command: "lease revoke 7", output: `requested lease not found`, fails: true},
 		{command: "watch patient/1 --rev=2", output: `watch was canceled \(etcdserver: mvcc: required revision has been compacted\)`, fails: true},
 		{command: "defrag", output: unsupported, fails: true},
 	} {

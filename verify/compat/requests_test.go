@@ -13,8 +13,9 @@ const stableSortMax = 12
 
 type generator struct {
 	*rand.Rand
-	keys     [][]byte
-	revision int64 // the newest, so that requests can name revisions near it
+	keys      [][]byte
+	hasLeases bool
+	revision  int64 // the newest, so that requests can name revisions near it
 }
 
 func newGenerator(seed uint64, keys int) *generator {
@@ -131,6 +132,8 @@ func (g *generator) put() *pb.PutRequest {
 	}
 	if g.oneIn(40) {
 		r.Lease = 7
+	} else if g.hasLeases && g.oneIn(2) {
+		r.Lease = g.lease()
 	}
 	return r
 }

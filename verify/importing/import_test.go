@@ -85,7 +85,10 @@ func TestLeasesAndCompactionOnTheWayFromEtcdIntoShards(t *testing.T) {
 	lease, err := from.Grant(bounded(t), 3600)
 	must(t, err)
 	put(t, from.Client, "lock", "held", clientv3.WithLease(lease.ID))
-	from.importInto(t, c).awaitEnd(false, "--drop-leases")
+	withLeases := from.importInto(t, c, "--follow")
+	withLeases.awaitText(ready)
+	withLeases.end(syscall.SIGKILL)
+	from.importInto(t, c, "--drop-leases").awaitEnd(false, "unfinished import")
 	requireClosed(t, ours)
 	persist(t, func(context.Context) error {
 		if said, _ := c.Command("status"); !strings.Contains(said, "closed to clients") {

@@ -2,7 +2,7 @@
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");
-    let descriptors = protox::compile(["etcd.proto", "load.proto"], ["proto"])?;
+    let descriptors = protox::compile(["etcd.proto", "lease.proto", "load.proto"], ["proto"])?;
     tonic_prost_build::configure()
         .bytes(".")
         .skip_debug(["."])

@@ -29,7 +29,7 @@ use crate::feed::{Followers, Subscription};
 use crate::job::{Done, Finished};
 use crate::liars::Liars;
 use crate::log::Log;
-use crate::lost_acceptors::{Lease, LostAcceptors};
+use crate::lost_acceptors::{Declaration, LostAcceptors};
 use crate::members::Members;
 use crate::messages::{Heartbeat, Lead, Message, RequestId};
 use crate::outbox::{Outbox, Output};
@@ -71,11 +71,11 @@ pub enum Input {
     /// An established opening, from a source that is trusted.
     Learn(Box<Signed<Opening>>),
     /// An operator vouches that these acceptors' disks are gone, and that the others are sound.
-    /// It holds until a leader serves, and at most for the `lease`. See
+    /// It holds until a leader serves, and at most for its `validity`. See
     /// [`Status::declare_lost`](crate::Status::declare_lost).
     DeclareLost {
         lost: Vec<MemberId>,
-        lease: Duration,
+        validity: Duration,
     },
     WithdrawDeclaration,
     /// The log has committed a slot, whatever all disks now say. So it is never begun again.
@@ -200,14 +200,14 @@ impl Keeper {
             }
             Input::Dealer(dealer) => self.settings.dealer = dealer,
             Input::Learn(opening) => self.learn(*opening, now),
-            Input::DeclareLost { lost, lease } => {
+            Input::DeclareLost { lost, validity } => {
                 let holders =
                     self.members.membership().positions().take(self.settings.quorums.acceptors());
                 let lost = holders.filter(|(_, it)| lost.contains(&it.id)).map(|(id, _)| id);
                 self.lost_acceptors.declare(
                     lost.collect(),
                     self.faulty_acceptors(),
-                    Lease { told_at: self.election.highest_ballot(), until: now + lease },
+                    Declaration { told_at: self.election.highest_ballot(), until: now + validity },
                     self.settings.quorums,
                 );
             }

@@ -5,7 +5,7 @@
 //! about one outage, and would weaken every later recovery. A keeper may never hear that the outage
 //! has ended, so a declaration is also void once recovery finds the opening of a later term.
 //!
-//! A declaration is a lease. Only the command sees what all keepers know of the other acceptors, so
+//! A declaration runs out. Only the command sees what all keepers know of the other acceptors, so
 //! one that it no longer checks and renews must end.
 
 use std::collections::BTreeMap;
@@ -15,12 +15,12 @@ use paxos::{AcceptorId, AcceptorSet, Ballot, Leader, Quorums, Slot};
 
 #[derive(Default)]
 pub(crate) struct LostAcceptors {
-    declared: BTreeMap<AcceptorId, Lease>,
+    declared: BTreeMap<AcceptorId, Declaration>,
     stall: Option<Stall>,
 }
 
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Lease {
+pub(crate) struct Declaration {
     /// The highest ballot that this keeper had seen when it was last told.
     pub told_at: Ballot,
     pub until: Duration,
@@ -40,14 +40,14 @@ impl LostAcceptors {
         &mut self,
         lost: AcceptorSet,
         faulty: AcceptorSet,
-        lease: Lease,
+        declaration: Declaration,
         quorums: Quorums,
     ) {
-        // The command repeats itself to renew the lease.
+        // The command repeats itself to renew it.
         if lost.iter().any(|id| !self.declared.contains_key(&id)) {
             tracing::warn!(acceptors = ?Vec::from_iter(lost.iter().map(|id| id.0)), "declared lost");
         }
-        self.declared.extend(lost.iter().map(|id| (id, lease)));
+        self.declared.extend(lost.iter().map(|id| (id, declaration)));
         let spent = AcceptorSet::from_iter(self.declared.keys().copied().chain(faulty.iter()));
         if spent.len() > quorums.losses_tolerated() {
             self.declared.retain(|&id, _| lost.contains(id));
@@ -68,7 +68,7 @@ impl LostAcceptors {
     }
 
     pub fn expire(&mut self, now: Duration) {
-        if self.declared.extract_if(.., |_, lease| lease.until <= now).count() > 0 {
+        if self.declared.extract_if(.., |_, declaration| declaration.until <= now).count() > 0 {
             tracing::warn!("a declaration of lost acceptors was not renewed, and has ended");
         }
     }
@@ -88,7 +88,7 @@ impl LostAcceptors {
     /// What holds for the recovery of `leader`. The campaign that was stalled when the operator
     /// spoke has a higher ballot than any opening, so one as high as that ended the outage.
     pub fn declared(&self, leader: &Leader) -> AcceptorSet {
-        let holds = |&(_, &Lease { told_at, .. }): &(&AcceptorId, &Lease)| {
+        let holds = |&(_, &Declaration { told_at, .. }): &(&AcceptorId, &Declaration)| {
             leader.latest_opening() < Some(told_at)
         };
         self.declared.iter().filter(holds).map(|(&id, _)| id).collect()
@@ -124,8 +124,14 @@ mod tests {
         let (mut acceptors, quorums) =
             (LostAcceptors::default(), Quorums::new(7, 3, 5, 5).unwrap());
         for until in [3, 5].map(Duration::from_secs) {
-            let (lost, lease) = ([AcceptorId(1)], Lease { until, ..Lease::default() });
-            acceptors.declare(lost.into_iter().collect(), AcceptorSet::default(), lease, quorums);
+            let (lost, declaration) =
+                ([AcceptorId(1)], Declaration { until, ..Declaration::default() });
+            acceptors.declare(
+                lost.into_iter().collect(),
+                AcceptorSet::default(),
+                declaration,
+                quorums,
+            );
         }
         let declared_at = [4, 5].map(|seconds| {
             acceptors.expire(Duration::from_secs(seconds));
@@ -140,7 +146,7 @@ mod tests {
             let (mut acceptors, quorums) =
                 (LostAcceptors::default(), Quorums::new(7, 3, 5, 5).unwrap());
             let lost = lost.iter().copied().map(AcceptorId).collect();
-            acceptors.declare(lost, AcceptorSet::default(), Lease::default(), quorums);
+            acceptors.declare(lost, AcceptorSet::default(), Declaration::default(), quorums);
             acceptors.reconsider([AcceptorId(liar)].into_iter(), quorums);
             acceptors.declared.len()
         };

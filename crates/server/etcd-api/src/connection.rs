@@ -18,6 +18,7 @@ use crate::cork::Progress;
 use crate::grpc::{self, Incoming, MESSAGE_BYTES_MAX, Responder, decode};
 use crate::inflow::Inflow;
 use crate::keepalive::Keepalive;
+use crate::leases::LeaseMethod;
 use crate::metadata::{Metadata, Terms};
 use crate::metering;
 use crate::not_grpc::{self, Fault};
@@ -65,6 +66,7 @@ enum Question {
     Alarm,
     Status,
     Load,
+    Lease(LeaseMethod),
 }
 
 impl Connection {
@@ -116,8 +118,10 @@ impl Connection {
     pub async fn serve_call(self: Arc<Self>, call: http::Request<RecvStream>, mut to: Responder) {
         let _entry = self.tables.entry();
         let is_watch = call.uri().path() == "/etcdserverpb.Watch/Watch";
+        let is_renewal = call.uri().path() == "/etcdserverpb.Lease/LeaseKeepAlive";
         let reads_status = Fault::reads_status(&call);
-        let unknown = (!reads_status && !is_watch).then(|| Method::at(call.uri().path()).err());
+        let unknown = (!reads_status && !is_watch && !is_renewal)
+            .then(|| Method::at(call.uri().path()).err());
         let unknown = unknown.flatten();
         if let Some(fault) = Fault::of(&call).or(unknown.as_ref().map(|_| Fault::Path)) {
             let room = self.quota.call(0).filter(|_| call.method() != http::Method::HEAD);
@@ -125,13 +129,16 @@ impl Connection {
             let Some(_room) = self.quota.call(header_bytes(&call)) else { return };
             return Box::pin(not_grpc::drain(Inflow::new(call.into_body()))).await;
         }
-        if is_watch {
+        if is_watch || is_renewal {
             // Here, so that calls which are reset at once cannot pile up for another thread.
             let Some(room) = self.quota.watch_call() else {
                 // With any other code, a stock client would end its watches for good.
                 let refusal = "blindlog: this keeper has no room for more calls with watches";
                 return grpc::fail(to, Status::unavailable(refusal));
             };
+            if is_renewal {
+                return Box::pin(self.keep_leases_alive(call.into_body(), to, room)).await;
+            }
             // Its watches are tasks of their own, and would not follow it to another thread.
             let thread = self.place.own_thread().clone();
             return drop(thread.spawn(Box::pin(watch::serve(self, call, to, room))));
@@ -281,6 +288,7 @@ impl Connection {
                 api.gate.check_again(caller, Need::Admission).and(alarms)
             }
             Question::Load => api.load(decode(message)?, caller, quota).await,
+            Question::Lease(method) => self.lease(method, message).await,
             Question::Status => {
                 api.gate.check(caller, Need::Administration).await?;
                 let status = api.status(quota).await;
@@ -322,6 +330,10 @@ impl Method {
             "Cluster/MemberList" => Self::Cluster(Question::MemberList),
             "Maintenance/Alarm" => Self::Cluster(Question::Alarm),
             "Maintenance/Status" => Self::Cluster(Question::Status),
+            "Lease/LeaseGrant" => Self::Cluster(Question::Lease(LeaseMethod::Grant)),
+            "Lease/LeaseRevoke" => Self::Cluster(Question::Lease(LeaseMethod::Revoke)),
+            "Lease/LeaseTimeToLive" => Self::Cluster(Question::Lease(LeaseMethod::TimeToLive)),
+            "Lease/LeaseLeases" => Self::Cluster(Question::Lease(LeaseMethod::List)),
             "Loader/Load" => Self::Cluster(Question::Load),
             _ => return Err(errors::unsupported(path)),
         })

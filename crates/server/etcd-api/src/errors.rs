@@ -67,7 +67,10 @@ pub fn rejected(rejection: Rejection) -> Status {
         AnswerGone { .. } => Code::AlreadyExists,
         Loading | Deleting => Code::Unavailable,
         IdTooOld | NotEmpty | LoadTakenOver | LoadOutOfOrder => Code::FailedPrecondition,
-        LeaseNotFound => Code::NotFound,
+        LeaseNotFound | LeaseNotCopied(_) => Code::NotFound,
+        LeaseExists | LeaseFull => Code::FailedPrecondition,
+        LeaseTooLong => Code::OutOfRange,
+        LeaseOfAnother => Code::PermissionDenied,
         Malformed => Code::Internal,
     };
     Status::new(code, rejection.to_string())
@@ -99,6 +102,6 @@ pub fn wanted(status: &Status) -> Option<store::Wanted> {
 pub fn unsupported(what: &str) -> Status {
     Status::unimplemented(format!(
         "blindlog does not support {what:.200}; it supports KV (Range, RangeStream, Put, DeleteRange, \
-         Txn, Compact), Watch, Status, MemberList and listing alarms"
+         Txn, Compact), Watch, Lease, Status, MemberList and listing alarms"
     ))
 }

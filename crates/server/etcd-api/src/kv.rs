@@ -167,6 +167,12 @@ impl Api {
                     room = Some(quota.write_responses.take(response_bytes_max).await?);
                 }
                 Some(Err(Rejection::Unfinished)) if surveys < SURVEYS_MAX => surveys += 1,
+                Some(Err(Rejection::LeaseNotCopied(id))) => {
+                    request = Request::decode(command.body()).map_err(errors::rejected)?;
+                    if !Box::pin(self.copy_leases(shard, quota.client, &request, id)).await? {
+                        return Ok(Err(Rejection::LeaseNotFound));
+                    }
+                }
                 Some(Err(Rejection::Deleting)) => self.pause_for_deletion().await?,
                 Some(Err(rejection)) => return Ok(Err(rejection)),
                 Some(Ok(response)) => {

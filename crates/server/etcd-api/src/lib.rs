@@ -1,4 +1,4 @@
-//! etcd's v3 gRPC API on a keeper's client port: KV, Watch, and what tools ask about a cluster.
+//! etcd's v3 gRPC API on a keeper's client port: KV, Watch, Lease, and what tools ask about a cluster.
 //!
 //! It trusts the keeper, and a client only as far as its rights go: every request is checked,
 //! and each client gets a bounded share of memory and threads. Every read is linearizable.
@@ -23,6 +23,7 @@ mod inflow;
 mod keepalive;
 mod key_life;
 mod kv;
+mod leases;
 mod load;
 mod metadata;
 mod metering;
@@ -110,6 +111,8 @@ pub async fn serve(
     let threads = tokio::runtime::Handle::current().metrics().num_workers();
     let reactors = Reactors::start("clients", threads, gather)?;
     api.clone().answer_other_keepers(reactors.clone());
+    let others = api.cluster.shards().iter().filter(|it| it.id != records::leases::HOME);
+    let _settling = JoinSet::from_iter(others.map(|it| api.clone().settle_copies(it.id)));
     let mut port = Arrivals::open(api.clone()).await?;
     let mut connections = JoinSet::new();
     let mut stop = std::pin::pin!(stop);

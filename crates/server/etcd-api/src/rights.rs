@@ -46,6 +46,8 @@ pub struct Caller {
 pub enum Need<'a> {
     Admission,
     Administration,
+    /// To be granted one, or to renew or revoke its own.
+    Lease,
     Request(&'a Request),
     Watch(&'a WatchCreateRequest),
 }
@@ -182,6 +184,7 @@ impl Need<'_> {
     fn check(self, client: &Client) -> Verdict {
         match self {
             Self::Admission => Ok(()),
+            Self::Lease => require(client.admin || !client.write.is_empty(), "hold leases"),
             Self::Administration | Self::Request(Request::Compact(_)) => {
                 require(client.admin, "administer")
             }

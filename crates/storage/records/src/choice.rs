@@ -191,19 +191,22 @@ impl Layout {
         let numbers = [stamp.revision, facts.create_revision, facts.version];
         let [first, second, third] = self.swap(numbers.map(i64::cast_unsigned));
         let value_bytes = if self.has_value { value.len() as u32 } else { facts.value_bytes };
-        postcard::to_io(&(first, key, second, third, stamp.change, value_bytes), &mut *to)
-            .expect("a Vec has room");
+        postcard::to_io(
+            &(first, key, second, third, stamp.change, value_bytes, facts.lease),
+            &mut *to,
+        )
+        .expect("a Vec has room");
         if self.has_value {
             to.extend_from_slice(value);
         }
     }
 
     fn unpack(self, packed: &[u8], start: u32) -> Unpacked<'_> {
-        let ((first, key, second, third, change, value_bytes), rest) =
+        let ((first, key, second, third, change, value_bytes, lease), rest) =
             postcard::take_from_bytes(&packed[start as usize..]).expect("we packed it");
         let [revision, create_revision, version] =
             self.swap([first, second, third]).map(u64::cast_signed);
-        let facts = Facts { create_revision, version, value_bytes };
+        let facts = Facts { create_revision, version, value_bytes, lease };
         let record = Record { stamp: Stamp { revision, change }, facts };
         let (value, rest) = rest.split_at(usize::from(self.has_value) * value_bytes as usize);
         Unpacked { key, record, value, end: packed.len() - rest.len() }

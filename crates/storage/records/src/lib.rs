@@ -16,6 +16,7 @@ mod counts;
 mod deletion;
 mod history;
 mod ids;
+pub mod leases;
 mod load;
 mod lost;
 mod merge;
@@ -64,6 +65,7 @@ pub use sweep::Retention;
 pub use validate::WRITE_BYTES_MAX;
 
 use ids::Ids;
+use leases::{LeaseClock, Leasing};
 use range::Reading;
 use rows::{Counters, Latest};
 use sweep::Pace;
@@ -85,6 +87,7 @@ pub struct Records {
     pace: Pace,
     upcoming: Upcoming,
     ids: Ids,
+    lease_clock: LeaseClock,
     has_branches: bool,
     shard_key: Option<ShardKey>,
 }
@@ -104,6 +107,7 @@ impl Records {
             pace: Pace::default(),
             upcoming: Upcoming::default(),
             ids,
+            lease_clock: LeaseClock::default(),
             has_branches: true,
             shard_key: None,
         }
@@ -133,7 +137,7 @@ impl Records {
         }
         let was_loading = Counters::load(tx)?.is_loading;
         let history_age = *self.history_age.lock();
-        let reply = load::execute(command, tx, history_age)?;
+        let reply = load::execute(command, tx, history_age, &self.lease_clock)?;
         let has_begun = !was_loading && Counters::load(tx)?.is_loading;
         if let Some(key) = self.shard_key.as_ref().filter(|_| has_begun) {
             shard_key::save(key, tx);
@@ -141,8 +145,14 @@ impl Records {
         Ok(reply)
     }
 
+    fn leasing<'a>(&'a self, tx: &'a mut Transaction) -> Leasing<'a> {
+        let history_age = *self.history_age.lock();
+        Leasing { tx, clock: &self.lease_clock, pace: &self.pace, history_age }
+    }
+
     /// The deletes that no command is waiting for.
     fn delete_in_background(&self, tx: &mut Transaction) -> Result<(), Failure> {
+        self.leasing(tx).expire()?;
         if Counters::load(tx)?.is_deleting {
             let mut writing = Writing::begin(tx, 0, *self.history_age.lock())?;
             deletion::advance(&mut writing)?;
@@ -168,6 +178,9 @@ impl Records {
         }
         if command.first() == Some(&load::LOAD) {
             return self.load(command, tx);
+        }
+        if command.first() == Some(&leases::LEASE) {
+            return self.leasing(tx).execute(&command);
         }
         let is_unmarked = branch::take_guard(&mut command)?;
         let response_bytes = ResponseLimit::of(&command)?.bytes();

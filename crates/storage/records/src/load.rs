@@ -20,6 +20,7 @@ use prost::Message;
 use store::{Row, Transaction, View};
 
 use crate::clock::Clock;
+use crate::leases::{self, LeaseClock};
 use crate::rows::{CLOCK, Counters, Facts, KEY_BYTES_MAX, Latest, Stamp, Version, inconsistent};
 use crate::{Failure, Rejection, branch, rejection};
 
@@ -44,12 +45,14 @@ struct Loading<'a> {
     counters: Counters,
     state: LoadState,
     history_age: Duration,
+    lease_clock: &'a LeaseClock,
 }
 
 pub(crate) fn execute(
     command: Bytes,
     tx: &mut Transaction,
     history_age: Duration,
+    lease_clock: &LeaseClock,
 ) -> Result<Bytes, Failure> {
     let request = LoadRequest::decode(command.slice(1..)).or(Err(Rejection::Malformed))?;
     let (counters, stored) = (Counters::load(tx)?, decode(tx.get(&[LOAD])?)?);
@@ -66,7 +69,7 @@ pub(crate) fn execute(
         if decode(tx.under_open(&[LOAD])?)?.phase != stored.phase {
             return Err(Rejection::Unfinished.into());
         }
-        let mut loading = Loading { tx, counters, state: state.clone(), history_age };
+        let mut loading = Loading { tx, counters, state: state.clone(), history_age, lease_clock };
         loading.take(request.run, step)?;
         if counters.is_loading || loading.counters.is_loading {
             loading.counters.save(loading.tx);
@@ -95,6 +98,13 @@ impl Loading<'_> {
             (Step::Advance(revision @ 1..=REVISION_MAX), Phase::Changes) => {
                 self.state.revision = self.state.revision.max(revision);
                 self.counters.revision = self.state.revision;
+            }
+            (Step::Leases(it), Phase::Records | Phase::Changes)
+                if it.leases.len() <= LOAD_ROWS_MAX =>
+            {
+                for lease in it.leases {
+                    leases::load(self.tx, self.lease_clock, lease.id, Some(lease.ttl))?;
+                }
             }
             (Step::Checked(_), Phase::Changes) => self.state.is_checked = true,
             (Step::Clear(_), Phase::Records | Phase::Changes) => {
@@ -164,6 +174,7 @@ impl Loading<'_> {
     fn set_record(&mut self, kv: KeyValue, _: u32, mut latest: Latest) -> Result<(), Failure> {
         if let Some(old) = latest.record() {
             Version::delete(self.tx, old.stamp, latest.newest);
+            leases::reattach(self.tx, &kv.key, latest.facts, None)?;
             self.state.records -= 1;
             if kv.version == 0 {
                 latest.delete(self.tx, &kv.key);
@@ -174,7 +185,7 @@ impl Loading<'_> {
             self.state.places = stamp.change.checked_add(1).ok_or(Rejection::TooManyKeys)?;
             (latest.facts, latest.writes, latest.trail) = Default::default();
             // The sweep never passes it, so it needs no date.
-            self.append(kv, stamp, latest, 0);
+            self.append(kv, stamp, latest, 0)?;
             self.begin_history_at(self.state.newest);
         }
         Ok(())
@@ -195,18 +206,28 @@ impl Loading<'_> {
             return Err(Rejection::LoadOutOfOrder.into());
         }
         let date_seconds = Clock::date_for_writing(self.tx, self.history_age)?;
-        self.append(kv, stamp, latest, date_seconds);
-        Ok(())
+        self.append(kv, stamp, latest, date_seconds)
     }
 
-    fn append(&mut self, kv: KeyValue, stamp: Stamp, latest: Latest, date_seconds: u64) {
-        let KeyValue { key, create_revision, version, value, .. } = kv;
-        let facts = Facts { create_revision, version, value_bytes: value.len() as u32 };
+    fn append(
+        &mut self,
+        kv: KeyValue,
+        stamp: Stamp,
+        latest: Latest,
+        date_seconds: u64,
+    ) -> Result<(), Failure> {
+        let KeyValue { key, create_revision, version, value, lease, .. } = kv;
+        let facts = Facts { create_revision, version, value_bytes: value.len() as u32, lease };
         let facts = (version > 0).then_some(facts);
+        if lease != 0 {
+            leases::load(self.tx, self.lease_clock, lease, None)?;
+        }
+        leases::reattach(self.tx, &key, latest.facts, facts)?;
         self.state.records += i64::from(facts.is_some()) - i64::from(latest.facts.is_some());
         self.state.newest = self.state.newest.max(stamp.revision);
         self.counters.history_bytes +=
             latest.append(self.tx, key, stamp, facts, value.into(), date_seconds);
+        Ok(())
     }
 
     /// Of that revision's own changes some are missing, so a watch can start only after it.
@@ -223,7 +244,7 @@ impl Loading<'_> {
             Stamp { revision: self.state.cleared_revision, change: self.state.cleared_place };
         let versions = Version::scan(self.tx, from).take(LOAD_ROWS_MAX);
         let versions = versions.collect::<Result<Vec<_>, _>>()?;
-        if versions.is_empty() {
+        if versions.is_empty() && !leases::clear_some(self.tx, LOAD_ROWS_MAX)? {
             self.tx.delete(CLOCK);
             self.state.set_phase(Phase::Cleared);
         }
@@ -251,7 +272,6 @@ fn check(kv: &KeyValue) -> Result<(), Rejection> {
     match kv.key.len() {
         0 => Err(Rejection::EmptyKey),
         bytes if bytes > KEY_BYTES_MAX => Err(Rejection::KeyTooLong),
-        _ if kv.lease != 0 => Err(Rejection::LeaseNotFound),
         _ if !is_sound || kv.mod_revision > REVISION_MAX => Err(Rejection::LoadOutOfOrder),
         _ => Ok(()),
     }

@@ -29,8 +29,8 @@ impl Merge {
     pub fn add(&mut self, response: Bytes) -> Result<(), Rejection> {
         let (mut records, mut last_key) = (0, Bytes::new());
         let (more, count) = response::visit_range(response, |it| {
-            let KeyValue { key, create_revision, mod_revision, version, value, .. } = it;
-            let facts = Facts { create_revision, version, value_bytes: value.len() as u32 };
+            let KeyValue { key, create_revision, mod_revision, version, value, lease, .. } = it;
+            let facts = Facts { create_revision, version, value_bytes: value.len() as u32, lease };
             let stamp = Stamp { revision: mod_revision, change: 0 };
             (records, last_key) = (records + 1, key);
             self.choice.add(&last_key, Record { stamp, facts }, &value)

@@ -84,6 +84,17 @@ pub enum Rejection {
     LoadOutOfOrder,
     #[error("blindlog: a large range is being deleted there; try again when that has ended")]
     Deleting,
+    #[error("etcdserver: lease already exists")]
+    LeaseExists,
+    #[error("etcdserver: too large lease TTL")]
+    LeaseTooLong,
+    #[error("blindlog: this lease has as many keys as one revision can delete; use another")]
+    LeaseFull,
+    #[error("etcdserver: permission denied")]
+    LeaseOfAnother,
+    /// The shard needs [a copy](crate::leases) of this lease first.
+    #[error("etcdserver: requested lease not found")]
+    LeaseNotCopied(i64),
 }
 
 impl Rejection {
@@ -92,7 +103,14 @@ impl Rejection {
         use Rejection::*;
         matches!(
             self,
-            NoSpace | ResponseTooLarge | TooManyKeys | Unfinished | TooManyIds | Loading | Deleting
+            NoSpace
+                | ResponseTooLarge
+                | TooManyKeys
+                | Unfinished
+                | TooManyIds
+                | Loading
+                | Deleting
+                | LeaseNotCopied(_)
         )
     }
 }

@@ -1,6 +1,8 @@
 //! A [`Request`] is one call of etcd's KV service. As a command it is a byte for its kind,
 //! followed by etcd's own encoding. One more byte in front gives its [`ResponseLimit`].
 
+use std::collections::BTreeSet;
+
 use bytes::{Buf, Bytes};
 use etcd_proto::RequestOp;
 use etcd_proto::request_op::Request as Operation;
@@ -63,6 +65,18 @@ impl Request {
         let mut keys = Vec::new();
         self.visit_spans(&mut |span| keys.extend(span.is_put.then_some(span.key)));
         keys
+    }
+
+    /// Those that its puts name, in both branches and at any depth.
+    pub fn leases(&self) -> BTreeSet<i64> {
+        let lease = |leaf: &_| if let Operation::RequestPut(put) = leaf { put.lease } else { 0 };
+        let mut leases = match self {
+            Self::Put(put) => [put.lease].into(),
+            Self::Txn(txn) => leaves(txn).map(lease).collect(),
+            _ => BTreeSet::new(),
+        };
+        leases.remove(&0);
+        leases
     }
 
     /// The comparisons and operations of a transaction, in both branches and at any depth.

@@ -15,7 +15,7 @@ const HEADER: u8 = 1 << 3 | 2;
 pub const KVS: u8 = 2 << 3 | 2;
 pub const PREV_KVS: u8 = 3 << 3 | 2;
 pub const EVENTS: u8 = 11 << 3 | 2;
-/// And the last field of a record.
+/// And the value of a record.
 const VALUE: u8 = 5 << 3 | 2;
 
 /// Encoded like etcd's `TxnResponse`.
@@ -61,6 +61,7 @@ pub fn key_value(key: Bytes, record: &Record, value: Bytes) -> KeyValue {
         mod_revision: record.stamp.revision,
         version: record.facts.version,
         value,
+        lease: record.facts.lease,
         ..Default::default()
     }
 }

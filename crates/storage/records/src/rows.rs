@@ -12,6 +12,7 @@
 //! | `s`         | the shard key |          |
 //! | `t`         | [`Clock`](crate::clock::Clock) | |
 //! | `v` + stamp | [`Version`]  | the value |
+//! | `x`, and more | [leases](crate::leases) | |
 //!
 //! Writing or reading a present record takes point lookups only, and a range walks small heads,
 //! one for each key however long its history. Versions lie in the order they were written, so
@@ -73,6 +74,9 @@ pub struct Facts {
     pub create_revision: i64,
     pub version: i64,
     pub value_bytes: u32,
+    /// Unless it is zero, it is stored at the end of the head.
+    #[serde(skip)]
+    pub lease: i64,
 }
 
 /// A key's newest version. It outlasts a delete for as long as the history before that does.
@@ -212,7 +216,7 @@ impl Counters {
     }
 
     pub fn from_head(head: &[u8]) -> Result<Self, Error> {
-        let (counters, rest) = postcard::take_from_bytes(head).map_err(|_| inconsistent())?;
+        let (counters, rest) = take(head)?;
         let has = |flag| rest.first().is_some_and(|flags| flags & flag != 0u8);
         Ok(Self { is_loading: has(Self::LOADING), is_deleting: has(Self::DELETING), ..counters })
     }
@@ -324,7 +328,12 @@ impl Latest {
         let earlier = self.advance(stamp, facts);
         let version = Version { key, facts, earlier, replaced, written_at_seconds };
         self.newest = version.save(tx, stamp, value);
-        tx.replace(&latest_key(&version.key), self.loaded, &encode(&self), Bytes::new());
+        tx.replace(
+            &latest_key(&version.key),
+            self.loaded,
+            &with_lease(encode(&self), facts),
+            Bytes::new(),
+        );
         version.obsoleted_bytes()
     }
 
@@ -383,13 +392,14 @@ impl Latest {
     }
 
     fn decode(row_key: &[u8], row: &Row) -> Result<Self, Error> {
-        Ok(Self { loaded: row.footprint(row_key), ..decode(row)? })
+        let (latest, rest) = take::<Self>(row.head())?;
+        Ok(Self { loaded: row.footprint(row_key), facts: leased(latest.facts, rest), ..latest })
     }
 }
 
 impl Version {
     pub fn load(view: &impl View, stamp: Stamp) -> Result<Option<Self>, Error> {
-        view.get(&stamp.row_key())?.map(|row| decode(&row)).transpose()
+        view.get(&stamp.row_key())?.map(|row| Self::from_head(row.head())).transpose()
     }
 
     pub fn links(view: &impl View, stamp: Stamp) -> Result<Trail, Error> {
@@ -401,7 +411,8 @@ impl Version {
     }
 
     pub fn from_head(head: &[u8]) -> Result<Self, Error> {
-        postcard::from_bytes(head).map_err(|_| inconsistent())
+        let (version, rest) = take::<Self>(head)?;
+        Ok(Self { facts: leased(version.facts, rest), ..version })
     }
 
     /// In the order they were written.
@@ -412,7 +423,7 @@ impl Version {
         view.scan(&from.row_key(), Some(&[VERSION + 1])).map(|found| {
             let (row_key, row) = found?;
             let stamp = Stamp::from_row_key(&row_key).ok_or_else(inconsistent)?;
-            Ok((stamp, row.footprint(&row_key), decode(&row)?))
+            Ok((stamp, row.footprint(&row_key), Self::from_head(row.head())?))
         })
     }
 
@@ -423,7 +434,12 @@ impl Version {
 
     /// `stamp` must be new.
     pub fn save(&self, tx: &mut Transaction, stamp: Stamp, value: Payload) -> Footprint {
-        tx.replace_with(&stamp.row_key(), Footprint::default(), &encode(self), value)
+        tx.replace_with(
+            &stamp.row_key(),
+            Footprint::default(),
+            &with_lease(encode(self), self.facts),
+            value,
+        )
     }
 
     pub fn delete(tx: &mut Transaction, stamp: Stamp, footprint: Footprint) {
@@ -492,6 +508,23 @@ pub fn decode<T: DeserializeOwned>(row: &Row) -> Result<T, Error> {
     postcard::from_bytes(row.head()).map_err(|_| inconsistent())
 }
 
+fn take<T: DeserializeOwned>(head: &[u8]) -> Result<(T, &[u8]), Error> {
+    postcard::take_from_bytes(head).map_err(|_| inconsistent())
+}
+
+fn with_lease(mut head: Buffer, facts: Option<Facts>) -> Buffer {
+    if let Some(facts) = facts.filter(|it| it.lease != 0) {
+        head.extend_from_slice(&facts.lease.to_be_bytes());
+    }
+    head
+}
+
+/// `rest` is what follows the other fields of a head.
+fn leased(facts: Option<Facts>, rest: &[u8]) -> Option<Facts> {
+    let lease = rest.first_chunk().copied().map_or(0, i64::from_be_bytes);
+    Some(Facts { lease, ..facts? })
+}
+
 pub fn inconsistent() -> Error {
     Error::damaged("a row of the record store is missing or malformed")
 }
@@ -504,7 +537,7 @@ mod tests {
     #[test]
     fn rows_are_spelled_as_those_already_on_disks() {
         let stamp = Stamp { revision: 1, change: 2 };
-        let facts = Some(Facts { create_revision: 3, version: 4, value_bytes: 5 });
+        let facts = Some(Facts { create_revision: 3, version: 4, value_bytes: 5, lease: 0 });
         let trail = Trail([stamp].into_iter().collect());
         let counters = Counters {
             revision: 6,
@@ -522,5 +555,7 @@ mod tests {
         assert_eq!(encode(&latest)[..], [1, 6, 8, 5, 9, 1, 2, 2, 0, 0]);
         assert_eq!(stamp.row_key(), *b"v\0\0\0\0\0\0\0\x01\0\0\0\x02");
         assert_eq!(encode(&version)[..], [1, b'a', 1, 6, 8, 5, 1, 2, 2, 0, 0, 10]);
+        let facts = leased(facts, &[0, 0, 0, 0, 0, 0, 0, 11]);
+        assert_eq!(with_lease(Buffer::new(), facts)[..], 11i64.to_be_bytes());
     }
 }

@@ -130,7 +130,7 @@ impl<V: View> Reading<'_, V> {
             Ok(Target::Version) => record.facts.version.cmp(&number),
             Ok(Target::Create) => record.facts.create_revision.cmp(&number),
             Ok(Target::Mod) => record.stamp.revision.cmp(&number),
-            Ok(Target::Lease) => 0.cmp(&number),
+            Ok(Target::Lease) => record.facts.lease.cmp(&number),
             Ok(Target::Value) => record.value(self.view)?[..].cmp(value),
             Err(_) => Ordering::Equal,
         };

@@ -14,7 +14,7 @@ use crate::response::{Response, TxnResponse, header};
 use crate::rows::{Counters, Facts, KEY_BYTES_MAX, Latest, Stamp, VERSION_BYTES};
 use crate::sealing::SealedFrom;
 use crate::txn::Action;
-use crate::{Failure, Rejection};
+use crate::{Failure, Rejection, leases};
 
 /// A write's changes must fit in one slot, with its request id. The transaction bounds its work.
 const WRITTEN_BYTES_MAX: usize = store::COMMAND_BYTES_MAX - (1 << 20);
@@ -97,7 +97,9 @@ impl<'a> Writing<'a> {
         };
         let unborn = Facts { create_revision: self.stamp.revision, ..Facts::default() };
         let old = latest.facts.unwrap_or(unborn);
-        let facts = Facts { version: old.version + 1, value_bytes: value.len() as u32, ..old };
+        let lease = if put.ignore_lease { old.lease } else { put.lease };
+        let facts =
+            Facts { version: old.version + 1, value_bytes: value.len() as u32, lease, ..old };
         self.add_version(put.key.clone(), latest, Some(facts), value)?;
         if let Some(keys) = &mut self.put_keys {
             keys.insert(put.key.clone());
@@ -154,7 +156,7 @@ impl<'a> Writing<'a> {
             Action::Put(put) if needs_record(put) && !self.exists(&put.key)? => {
                 Err(Rejection::KeyNotFound.into())
             }
-            Action::Put(put) => Ok(self.check_put(put)?),
+            Action::Put(put) => self.check_put(put),
             _ => Ok(()),
         })?;
         self.reading().check_revisions(&plan)?;
@@ -187,16 +189,14 @@ impl<'a> Writing<'a> {
         Ok(Latest::load(self.tx, key)?.is_some_and(|latest| latest.facts.is_some()))
     }
 
-    fn check_put(&self, put: &PutRequest) -> Result<(), Rejection> {
+    fn check_put(&self, put: &PutRequest) -> Result<(), Failure> {
         if self.tx.low_on_space() {
-            Err(Rejection::NoSpace)
-        } else if put.lease != 0 {
-            Err(Rejection::LeaseNotFound)
-        } else if put.key.len() > KEY_BYTES_MAX {
-            Err(Rejection::KeyTooLong)
-        } else {
-            Ok(())
+            return Err(Rejection::NoSpace.into());
         }
+        if put.lease != 0 {
+            leases::check(self.tx, put.lease)?;
+        }
+        if put.key.len() > KEY_BYTES_MAX { Err(Rejection::KeyTooLong.into()) } else { Ok(()) }
     }
 
     fn add_version(
@@ -211,6 +211,7 @@ impl<'a> Writing<'a> {
             Some(date) => date,
             None => *self.date_seconds.insert(Clock::date_for_writing(self.tx, self.history_age)?),
         };
+        leases::reattach(self.tx, &key, latest.facts, facts)?;
         self.counters.revision = self.stamp.revision;
         self.counters.history_bytes +=
             latest.append(self.tx, key, self.stamp, facts, value, written_at_seconds);

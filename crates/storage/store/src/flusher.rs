@@ -16,7 +16,7 @@ use crate::{Error, Result, record};
 const STEP_BYTES_MIN: usize = 4096;
 
 /// The writers, until the folder is opened again and takes them away.
-pub(crate) type Lease = Arc<Mutex<Option<Writers>>>;
+pub(crate) type SharedWriters = Arc<Mutex<Option<Writers>>>;
 
 pub(crate) struct Writers {
     pub log: Log,
@@ -26,7 +26,7 @@ pub(crate) struct Writers {
 
 pub struct Flusher {
     pub(crate) shared: Arc<Shared>,
-    pub(crate) lease: Lease,
+    pub(crate) writers: SharedWriters,
     pub(crate) disk: Arc<dyn Disk>,
 }
 
@@ -49,7 +49,7 @@ impl Flusher {
     /// a quarter of a file: a backlog written all at once would take the folder past its bound.
     /// It also stops before a step that the disk has no room for.
     pub fn work(&mut self) -> Result<()> {
-        let mut writers = self.lease.lock();
+        let mut writers = self.writers.lock();
         self.shared.check()?;
         let result = writers.as_mut().ok_or(Error::Replaced).and_then(|Writers { log, values }| {
             let goal = self.shared.entries.end();

@@ -10,7 +10,7 @@ use segments::{Disk, Log, RealDisk};
 
 use crate::commit_file::CommitFile;
 use crate::entries::Entries;
-use crate::flusher::{Lease, Writers};
+use crate::flusher::{SharedWriters, Writers};
 use crate::index::{Checkpoint, Index, LsmIndex, Mark};
 use crate::reader::Shared;
 use crate::replay::{Replayed, replay, tag_at};
@@ -40,7 +40,7 @@ pub struct Folder {
 
 struct Opened {
     shared: Arc<Shared>,
-    lease: Lease,
+    writers: SharedWriters,
 }
 
 impl Folder {
@@ -163,14 +163,18 @@ impl Folder {
             state,
             is_index_new,
         ));
-        let lease = Arc::new(Mutex::new(Some(Writers { log, values: appender })));
-        *opened = Some(Opened { shared: shared.clone(), lease: lease.clone() });
+        let writers = Arc::new(Mutex::new(Some(Writers { log, values: appender })));
+        *opened = Some(Opened { shared: shared.clone(), writers: writers.clone() });
         let (disk, index) = (self.disk.clone(), self.index.clone());
         let store = Store {
             appender: Appender { shared: shared.clone() },
             applier: Applier { shared: shared.clone() },
-            flusher: Flusher { shared: shared.clone(), lease: lease.clone(), disk: disk.clone() },
-            maintainer: Maintainer::new(shared.clone(), lease, disk, index, commit_file),
+            flusher: Flusher {
+                shared: shared.clone(),
+                writers: writers.clone(),
+                disk: disk.clone(),
+            },
+            maintainer: Maintainer::new(shared.clone(), writers, disk, index, commit_file),
             reader: Reader { shared },
         };
         store.maintainer.measure_space()?;
@@ -200,9 +204,9 @@ impl Store {
 
 /// Waits for the flusher and the maintainer, if they are at work.
 fn close(opened: &mut Option<Opened>) {
-    if let Some(Opened { shared, lease }) = &opened.take() {
+    if let Some(Opened { shared, writers }) = &opened.take() {
         shared.fail(&Error::Replaced);
         let _idle = shared.maintenance.write();
-        lease.lock().take();
+        writers.lock().take();
     }
 }

@@ -16,7 +16,7 @@ use paxos::Slot;
 use segments::{Claim, Disk, Reclaimer};
 
 use crate::commit_file::CommitFile;
-use crate::flusher::{Lease, Writers};
+use crate::flusher::{SharedWriters, Writers};
 use crate::gc::Collector;
 use crate::index::{Index, Mark, Memtable};
 use crate::reader::Shared;
@@ -35,7 +35,7 @@ const REST_BEFORE_PURGE: Duration = Duration::from_secs(30);
 
 pub struct Maintainer {
     shared: Arc<Shared>,
-    lease: Lease,
+    writers: SharedWriters,
     reclaimer: Reclaimer,
     disk: Arc<dyn Disk>,
     index: Arc<dyn Index>,
@@ -62,13 +62,13 @@ pub struct Maintainer {
 impl Maintainer {
     pub(crate) fn new(
         shared: Arc<Shared>,
-        lease: Lease,
+        writers: SharedWriters,
         disk: Arc<dyn Disk>,
         index: Arc<dyn Index>,
         commit_file: Option<CommitFile>,
     ) -> Self {
         let saved = shared.state().checkpoint.mark().chain.clone();
-        let reclaimer = lease.lock().as_ref().expect("the store is being opened").log.reclaimer();
+        let reclaimer = writers.lock().as_ref().expect("the store is being opened").log.reclaimer();
         Self {
             collector: Collector::new(shared.clone()),
             since_mark: Duration::ZERO,
@@ -84,7 +84,7 @@ impl Maintainer {
             scrubber: Scrubber::new(disk.clone(), shared.state().mark.chain.end()),
             ticked: true,
             shared,
-            lease,
+            writers,
             reclaimer,
             disk,
             index,
@@ -169,7 +169,7 @@ impl Maintainer {
         &self,
         change: impl FnOnce(&mut Writers) -> segments::Result<T>,
     ) -> Result<T> {
-        Ok(change(self.lease.lock().as_mut().ok_or(Error::Replaced)?)?)
+        Ok(change(self.writers.lock().as_mut().ok_or(Error::Replaced)?)?)
     }
 
     fn adopt_checkpoint(&self) -> Result<()> {

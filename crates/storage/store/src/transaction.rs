@@ -249,6 +249,10 @@ impl Transaction {
         self.tenure
     }
 
+    pub fn shard(&self) -> paxos::ShardId {
+        self.committed.shared.options.shard
+    }
+
     /// Whether to reject commands that would make the map larger.
     pub fn low_on_space(&self) -> bool {
         self.low_on_space

@@ -95,9 +95,15 @@ impl Follower {
 
     /// `describe` is given a pack's first and last row.
     async fn store(&self, rows: Batches, describe: impl Fn(&Row, &Row) -> Contents) -> Result<()> {
-        let write = |rows: Vec<Row>| {
+        let write = |mut rows: Vec<Row>| {
             let contents = describe(&rows[0], &rows[rows.len() - 1]);
-            spawn(Pack::write(self.archive.clone(), (self.generation, self.shard), contents, rows))
+            let Self { archive, source, generation, shard, .. } = self.clone();
+            spawn(async move {
+                let ids = rows.iter().map(|it| it.lease).filter(|&it| it != 0).collect();
+                let leases = source.leases_among(ids).await?;
+                rows.iter_mut().for_each(|it| it.lease_ttl = *leases.get(&it.lease).unwrap_or(&0));
+                Pack::write(archive, (generation, shard), contents, rows).await
+            })
         };
         let mut packs = in_packs(rows).map_ok(write).try_buffered(PACKS_AT_ONCE);
         while let Some(pack) = packs.try_next().await? {

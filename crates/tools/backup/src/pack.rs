@@ -40,6 +40,9 @@ pub struct Row {
     pub(crate) mod_revision: i64,
     /// Zero for a delete.
     pub(crate) version: i64,
+    pub(crate) lease: i64,
+    /// Zero if the lease had ended by the time the row was stored.
+    pub(crate) lease_ttl: i64,
     /// A change was written before this time.
     pub(crate) dated: Time,
     /// `None` if an earlier pack of the generation has the value.
@@ -50,9 +53,19 @@ pub struct Row {
 
 impl Row {
     pub(crate) fn new(row: KeyValue, dated: Time) -> Self {
-        let KeyValue { key, create_revision, mod_revision, version, value, .. } = row;
+        let KeyValue { key, create_revision, mod_revision, version, value, lease, .. } = row;
         let value_bytes = Some(value.len() as u32);
-        Self { key, create_revision, mod_revision, version, dated, value_bytes, value }
+        Self {
+            key,
+            create_revision,
+            mod_revision,
+            version,
+            lease,
+            lease_ttl: 0,
+            dated,
+            value_bytes,
+            value,
+        }
     }
 
     pub(crate) fn record(record: KeyValue) -> Self {
@@ -116,7 +129,16 @@ impl Pack {
         let values = archive.key().open(&values_name(&name), sealed);
         let (mut values, mut records) = (values.map_err(|it| archive.blame(it, &name))?, vec![]);
         for (row, is_chosen) in index.into_iter().zip(chosen) {
-            let Row { key, create_revision, mod_revision, version, value_bytes, .. } = row;
+            let Row {
+                key,
+                create_revision,
+                mod_revision,
+                version,
+                lease,
+                lease_ttl,
+                value_bytes,
+                ..
+            } = row;
             let length = value_bytes.unwrap_or(0) as usize;
             if length > values.len() {
                 return Err(archive.blame(Refusal::Damaged, &name));
@@ -129,6 +151,8 @@ impl Pack {
                     mod_revision,
                     version,
                     value,
+                    lease,
+                    lease_ttl,
                     ..rest
                 });
             }

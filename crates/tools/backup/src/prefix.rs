@@ -21,6 +21,8 @@ use crate::selection::fingerprint;
 
 /// More than a transaction needs for each edit, besides its value and twice its key.
 const EDIT_BYTES: usize = 64;
+/// A lease that is granted again lasts at least until its keys are in.
+const LEASE_TTL_MIN: i64 = 60;
 const TRANSACTIONS_AT_ONCE: usize = 8;
 
 pub struct Reversal {
@@ -40,6 +42,8 @@ struct Edit {
     present_revision: i64,
     /// `None` deletes it.
     value: Option<Bytes>,
+    /// Its id and TTL.
+    lease: Option<(i64, i64)>,
 }
 
 impl Reversal {
@@ -49,7 +53,7 @@ impl Reversal {
         let (shard_map, cluster) = (ShardMap::load(cluster)?, Source::of_cluster(cluster)?);
         // A slice would keep its whole pack or response in memory.
         let summary = |it: KeyValue| {
-            (Bytes::copy_from_slice(&it.key), (fingerprint(&it.value), it.mod_revision))
+            (Bytes::copy_from_slice(&it.key), ((fingerprint(&it.value), it.lease), it.mod_revision))
         };
         let earlier: Vec<_> =
             one_by_one(plan.records(&prefix)).map_ok(summary).try_collect().await?;
@@ -74,12 +78,19 @@ impl Reversal {
 
     pub async fn apply(&self) -> Result<()> {
         let puts = one_by_one(self.plan.records(&self.prefix)).try_filter_map(|record| {
-            let KeyValue { key, value, .. } = record;
+            let KeyValue { key, value, lease, lease_ttl, .. } = record;
+            let lease = (lease != 0).then_some((lease, lease_ttl.max(LEASE_TTL_MIN)));
             let present = self.to_put.get(&key).copied();
-            ready(Ok(present.map(|it| Edit { key, present_revision: it, value: Some(value) })))
+            ready(Ok(present.map(|it| Edit {
+                key,
+                present_revision: it,
+                value: Some(value),
+                lease,
+            })))
         });
         let deletes = self.to_delete.iter().cloned();
-        let deletes = deletes.map(|(key, it)| Ok(Edit { key, present_revision: it, value: None }));
+        let deletes = deletes
+            .map(|(key, it)| Ok(Edit { key, present_revision: it, value: None, lease: None }));
         let groups = self.in_groups(puts.chain(stream::iter(deletes)));
         groups.try_for_each_concurrent(TRANSACTIONS_AT_ONCE, |edits| self.commit(edits)).await
     }
@@ -107,6 +118,7 @@ impl Reversal {
     }
 
     async fn commit(&self, edits: Vec<Edit>) -> Result<()> {
+        self.cluster.grant(edits.iter().filter_map(|it| it.lease).collect()).await?;
         let compare = edits.iter().map(Edit::comparison).collect();
         let operation = |edit: Edit| RequestOp { request: Some(edit.into_request()) };
         let success = edits.into_iter().map(operation).collect();
@@ -143,9 +155,12 @@ impl Edit {
     }
 
     fn into_request(self) -> Request {
-        let Self { key, value, .. } = self;
+        let Self { key, value, lease, .. } = self;
+        let lease = lease.unwrap_or_default().0;
         match value {
-            Some(value) => Request::RequestPut(PutRequest { key, value, ..Default::default() }),
+            Some(value) => {
+                Request::RequestPut(PutRequest { key, value, lease, ..Default::default() })
+            }
             None => Request::RequestDeleteRange(DeleteRangeRequest { key, ..Default::default() }),
         }
     }

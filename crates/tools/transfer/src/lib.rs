@@ -8,6 +8,7 @@
 
 mod changes;
 mod endpoints;
+mod leases;
 mod listing;
 mod load;
 mod rows;
@@ -18,6 +19,7 @@ mod writes;
 pub use endpoints::Tls;
 pub use etcd_proto::load_state::Phase;
 pub use etcd_proto::{KeyValue, LoadState};
+pub use leases::Leases;
 pub use load::Load;
 pub use rows::{Rows, bytes_of, one_by_one, read_ahead};
 pub use source::{Source, is_compacted};

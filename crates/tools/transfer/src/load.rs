@@ -7,18 +7,19 @@ use std::hash::{BuildHasher, RandomState};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use etcd_proto::load_request::Step;
-use etcd_proto::{LoadRow, LoadRows, RangeRequest};
+use etcd_proto::{LeaseGrantRequest, LoadLeases, LoadRow, LoadRows, RangeRequest};
 use futures_util::TryStreamExt;
 use futures_util::future::try_join_all;
 use futures_util::stream::BoxStream;
 use parking_lot::Mutex;
 use paxos::ShardId;
+use records::leases::HOME;
 use records::{LOAD_ROWS_MAX, Rejection, SEPARATORS_MAX, WRITE_BYTES_MAX};
 use tokio::sync::Semaphore;
 
 use crate::rows::read_ahead;
 use crate::source::{ZERO, range};
-use crate::{KeyValue, LoadState, Rows, Target, bytes_of, one_by_one};
+use crate::{KeyValue, Leases, LoadState, Rows, Target, bytes_of, one_by_one};
 
 const STEP_BYTES: usize = 512 << 10;
 /// 16 MiB, which is 320 MB/s if a commit takes 50 ms.
@@ -49,7 +50,17 @@ impl Load {
     /// Sets or removes the records with which history begins. A run must name each key only once,
     /// since a step may take effect again later.
     pub async fn set_records(&self, rows: Vec<KeyValue>) -> Result<()> {
+        let leased = rows.iter().filter(|it| it.lease_ttl > 0);
+        self.grant(leased.map(|it| (it.lease, it.lease_ttl)).collect()).await?;
         self.send(rows, Step::Records).await
+    }
+
+    /// Each has its whole TTL once the cluster opens. Any other lease that rows name expires then.
+    pub async fn grant(&self, leases: Leases) -> Result<()> {
+        let leases =
+            Vec::from_iter(leases.into_iter().map(|(id, ttl)| LeaseGrantRequest { id, ttl }));
+        let step = |it: &[_]| self.take(HOME, Step::Leases(LoadLeases { leases: it.to_vec() }));
+        try_join_all(leases.chunks(LOAD_ROWS_MAX).map(step)).await.map(drop)
     }
 
     /// Adds whole revisions to the history, in order. Calls for one shard must not overlap.

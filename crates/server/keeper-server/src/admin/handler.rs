@@ -19,7 +19,7 @@ use crate::machine::{self, Change};
 /// `blindlog status` takes a node that is silent for a second to be down.
 const CONFIRM_PATIENCE: Duration = Duration::from_millis(600);
 /// `blindlog declare-lost` renews it every 0.3 s, plus two calls of three round trips each.
-const DECLARATION_LEASE: Duration = Duration::from_secs(3);
+const DECLARATION_VALIDITY: Duration = Duration::from_secs(3);
 /// A subject is part of a key in the store, and those are bounded.
 const SUBJECT_BYTES_MAX: usize = 1024;
 
@@ -166,7 +166,7 @@ fn declare_lost(host: &Host, shard: ShardId, names: &[String]) -> Result<(), Str
     if lost.len() + others.len() > budget {
         return Err(format!("the budget of {budget} is already spent on {}", others.join(", ")));
     }
-    keeper.deliver(Input::DeclareLost { lost, lease: DECLARATION_LEASE });
+    keeper.deliver(Input::DeclareLost { lost, validity: DECLARATION_VALIDITY });
     Ok(())
 }
 

@@ -7,6 +7,7 @@ mod counts;
 mod deletion;
 mod history;
 mod ids;
+mod leases;
 mod limits;
 mod load;
 mod model;

@@ -37,6 +37,7 @@ pub struct Rig {
     store: Store,
     in_flight: VecDeque<Entry>,
     next_slot: Slot,
+    shard: ShardId,
     _folder: TempDir,
 }
 
@@ -65,7 +66,7 @@ impl Rig {
 
     pub fn in_folder(folder: TempDir, retention: Retention, options: Options) -> Self {
         let store = Folder::lock(folder.path(), options.clone()).unwrap().open().unwrap();
-        let reader = store.reader.clone();
+        let (reader, shard) = (store.reader.clone(), options.shard);
         let machine = Arc::new(Records::new(retention));
         let executor = Executor::new(reader.clone(), machine.clone(), options, rand::make_rng());
         Self {
@@ -78,6 +79,7 @@ impl Rig {
             machine,
             executor,
             next_slot: reader.applied(),
+            shard,
             reader,
             logged_bytes: 0,
             store,
@@ -129,7 +131,7 @@ impl Rig {
         for executed in self.executor.run(work).unwrap() {
             let (slot, dealing) = (self.next_slot, DealingId::default());
             let tag =
-                Tag { cluster: ClusterId(1), shard: ShardId(0), slot, dealing, previous: dealing };
+                Tag { cluster: ClusterId(1), shard: self.shard, slot, dealing, previous: dealing };
             self.next_slot = slot + 1;
             self.logged_bytes += executed.proposal.batch.len();
             self.logged_bytes +=

@@ -51,9 +51,9 @@ impl World {
         // If there is no room for all, a liar must not be the one left out.
         let lost = Vec::from_iter(liars.into_iter().chain(down).take(room));
         tracing::info!("story: the operator declares acceptors lost");
-        // The worst case: a lease that outlasts the outage.
+        // The worst case: a declaration that outlasts the outage.
         let declaration =
-            || Input::DeclareLost { lost: lost.clone(), lease: Duration::from_hours(24) };
+            || Input::DeclareLost { lost: lost.clone(), validity: Duration::from_hours(24) };
         self.keepers.iter_mut().for_each(|it| it.deliver(declaration(), &mut self.cx));
     }
 }

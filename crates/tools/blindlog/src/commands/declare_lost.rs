@@ -79,7 +79,7 @@ pub async fn run(args: Args) -> Result<()> {
 
     let (mut reached, mut progressed_at) = (BTreeMap::new(), Instant::now());
     while !waiting.is_empty() {
-        // All at once, or the first shard's lease could end before the last one is told.
+        // All at once, or the first shard's declaration could end before the last one is told.
         let telling = waiting.iter().map(async |declaration| {
             let survey = Survey::of(&census, cluster.shard(declaration.shard));
             (declaration, tell_keepers(&survey, declaration).await, survey)
@@ -171,7 +171,7 @@ fn check_budget(census: &Census, declarations: &[Declaration]) -> Result<()> {
     Ok(())
 }
 
-/// Sooner than the lease would end.
+/// Sooner than the declaration would end.
 async fn withdraw(census: &Census<'_>, declarations: &[Declaration]) {
     let cluster = census.cluster;
     let withdrawals = declarations.iter().map(async |&Declaration { shard, .. }| {

@@ -24,7 +24,7 @@ impl Import {
         let copying = records.try_for_each_concurrent(BATCHES_AT_ONCE, |records| {
             progress.count(&records);
             progress.report_if_due(|| format!("; the source has {total}"));
-            async { load.set_records(self.without_leases(records)?).await }
+            async { load.set_records(self.copies_of(records)).await }
         });
         try_join!(self.compare_keys(load, revision, runs), copying)?;
         progress.report("");
@@ -48,7 +48,7 @@ impl Import {
                 held.take_if(|it| wanted.as_ref().is_none_or(|new| it.key <= new.key))
             {
                 match wanted.as_ref().filter(|new| new.key == old.key) {
-                    Some(new) => is_in_place = is_same(new, &old),
+                    Some(new) => is_in_place = self.is_same(new, &old),
                     None => removed.push(KeyValue { key: old.key, ..Default::default() }),
                 }
                 if removed.len() == RUN_KEYS_MAX {
@@ -93,7 +93,7 @@ impl Import {
         while enough > 0
             && let Some((theirs, ours, end)) = pairs.try_next().await?
         {
-            let alike = theirs.iter().zip(&ours).take_while(|(a, b)| is_same(a, b)).count();
+            let alike = theirs.iter().zip(&ours).take_while(|(a, b)| self.is_same(a, b)).count();
             let describe = |records: &[KeyValue]| match records.get(alike) {
                 Some(record) => format!("one of revision {}", record.mod_revision),
                 None => "none".into(),
@@ -112,8 +112,4 @@ impl Import {
         progress.report("");
         Ok(())
     }
-}
-
-pub(super) fn is_same(theirs: &KeyValue, ours: &KeyValue) -> bool {
-    KeyValue { lease: 0, ..theirs.clone() } == *ours
 }

@@ -80,7 +80,8 @@ pub async fn run(args: Args) -> Result<()> {
         id != cluster.id.0,
         "--endpoints must name the source, and these are the new cluster's"
     );
-    let origin = format!("import from cluster {id:016x}");
+    let flag = if args.drop_leases { " with --drop-leases" } else { "" };
+    let origin = format!("import from cluster {id:016x}{flag}");
     let import = Import { source, target, origin, drops_leases: args.drop_leases };
 
     if import.target.finish_opening(&import.origin).await? {
@@ -98,6 +99,11 @@ pub async fn run(args: Args) -> Result<()> {
             false => import.of_one_log(switch_over).await,
         };
         let (load, copied) = filled?;
+        if !import.drops_leases {
+            let leases = import.source.leases().await;
+            load.grant(leases.context("cannot list the source's leases; see --drop-leases")?)
+                .await?;
+        }
         load.finish().await?;
         // An operator may well stop the source at once.
         if let Ok(Ok(now)) =
@@ -131,18 +137,16 @@ async fn until_status_agrees(config: &Path) -> Result<()> {
 }
 
 impl Import {
-    /// A lock or a registration would otherwise outlive its holder without anybody knowing.
-    fn without_leases(&self, mut rows: Vec<KeyValue>) -> Result<Vec<KeyValue>> {
-        for row in rows.iter_mut().filter(|row| row.lease != 0) {
-            ensure!(
-                self.drops_leases,
-                "a key that was put at revision {} has a lease, and blindlog has none. Add \
-                 --drop-leases to copy such keys as ordinary ones, which never expire after the \
-                 switch-over, or give up with --abandon",
-                row.mod_revision
-            );
-            row.lease = 0;
-        }
-        Ok(rows)
+    /// What the new cluster is to have for a row of the source.
+    fn copy_of(&self, theirs: KeyValue) -> KeyValue {
+        if self.drops_leases { KeyValue { lease: 0, ..theirs } } else { theirs }
+    }
+
+    fn copies_of(&self, theirs: Vec<KeyValue>) -> Vec<KeyValue> {
+        theirs.into_iter().map(|it| self.copy_of(it)).collect()
+    }
+
+    fn is_same(&self, theirs: &KeyValue, ours: &KeyValue) -> bool {
+        self.copy_of(theirs.clone()) == *ours
     }
 }

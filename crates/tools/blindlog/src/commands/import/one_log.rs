@@ -11,7 +11,6 @@ use tokio::sync::watch;
 use transfer::{Load, Phase, is_compacted};
 
 use super::Import;
-use super::copy::is_same;
 use super::progress::Progress;
 use super::switch_over::{Revisions, SwitchOver};
 use crate::output::say;
@@ -121,7 +120,7 @@ impl Import {
             let changes = changes.try_next().await?.context("the source's changes ended")?;
             let revision = changes[changes.len() - 1].mod_revision;
             progress.count(&changes);
-            load.add_changes(self.without_leases(changes)?).await?;
+            load.add_changes(self.copies_of(changes)).await?;
             load.advance_all(revision).await?;
             let remark = || format!("; at revision {revision}");
             if (reached.send_replace(revision) + 1..=revision).contains(&goal) {
@@ -152,7 +151,7 @@ impl Import {
                 [&theirs.key, &[0][..]].concat().into(),
                 revision,
             );
-            ours.await.map(|ours| ours.first().is_some_and(|ours| is_same(&theirs, ours)))
+            ours.await.map(|ours| ours.first().is_some_and(|ours| self.is_same(&theirs, ours)))
         }))
         .await?;
         Ok(!alike.is_empty() && !alike.contains(&false))

@@ -1,0 +1,148 @@
+//! etcd's Lease service. Each call is a command to the leases' home. `records/leases` has the rules.
+
+mod copies;
+mod renewals;
+
+use bytes::Bytes;
+use etcd_proto::{LeaseGrantRequest, LeaseGrantResponse, LeaseRevokeRequest, LeaseRevokeResponse};
+use etcd_proto::{LeaseLeasesResponse, LeaseStatus, ResponseHeader};
+use etcd_proto::{LeaseTimeToLiveRequest, LeaseTimeToLiveResponse, RangeRequest};
+use futures_util::future::try_join_all;
+use keeper_server::Command;
+use paxos::ShardId;
+use records::leases::{Actor, Call, HOME, Reply, Standing};
+use records::{Rejection, Request, WRITE_RESPONSE_BYTES_MAX};
+use store::ClientId;
+use tonic::Status;
+
+use crate::answer::{Answer, Outcome};
+use crate::connection::Connection;
+use crate::grpc::decode;
+use crate::rights::Need;
+use crate::{Api, errors};
+
+#[derive(Clone, Copy)]
+pub enum LeaseMethod {
+    Grant,
+    Revoke,
+    TimeToLive,
+    List,
+}
+
+impl Connection {
+    pub async fn lease(&self, method: LeaseMethod, message: Bytes) -> Result<Answer, Status> {
+        match method {
+            LeaseMethod::Grant => self.grant(decode(message)?).await,
+            LeaseMethod::Revoke => self.revoke(decode(message)?).await,
+            LeaseMethod::TimeToLive => self.time_to_live(decode(message)?).await,
+            LeaseMethod::List => self.list().await,
+        }
+    }
+
+    async fn grant(&self, request: LeaseGrantRequest) -> Result<Answer, Status> {
+        let id = if request.id == 0 { rand::random_range(1..=i64::MAX) } else { request.id };
+        let name = self.caller.proof.cert.bearer.name();
+        let grant = |_| Call::Grant { id, ttl: request.ttl, owner: name.to_owned() };
+        let reply = self.at_home(Need::Lease, grant).await?;
+        let ttl = reply.leases.first().ok_or_else(errors::unknown_outcome)?.ttl;
+        Ok(Answer::of(&LeaseGrantResponse { header: header(&reply), id, ttl }))
+    }
+
+    async fn revoke(
+        &self,
+        LeaseRevokeRequest { id }: LeaseRevokeRequest,
+    ) -> Result<Answer, Status> {
+        let reply = self.at_home(Need::Lease, |by| Call::Revoke { id, by }).await?;
+        let copies = reply.leases.iter().flat_map(|it| self.api.shards_with_copies(it));
+        let ends = copies.map(|shard| self.api.clone().end_copy(shard, self.quota.client, id));
+        try_join_all(ends).await.map_err(|_| errors::unknown_outcome())?;
+        Ok(Answer::of(&LeaseRevokeResponse { header: header(&reply) }))
+    }
+
+    async fn time_to_live(&self, request: LeaseTimeToLiveRequest) -> Result<Answer, Status> {
+        let (Self { api, caller, quota, .. }, id, with_keys) = (self, request.id, request.keys);
+        let room = match with_keys {
+            true => Some(quota.write_responses.take(WRITE_RESPONSE_BYTES_MAX).await?),
+            false => None,
+        };
+        let mut reply = self.at_home(Need::Admission, |_| Call::Inspect { id, with_keys }).await?;
+        let lease = reply.leases.pop();
+        for shard in
+            lease.as_ref().filter(|_| with_keys).map_or(Vec::new(), |it| api.shards_with_copies(it))
+        {
+            let copy =
+                api.call_leases(shard, quota.client, Call::Inspect { id, with_keys }).await?;
+            reply.keys.extend(copy.map_err(errors::rejected)?.keys);
+        }
+        reply.keys.retain(|key| {
+            let read = Request::Range(RangeRequest { key: key.clone(), ..Default::default() });
+            !api.gate.denies(caller, Need::Request(&read))
+        });
+        let (ttl, granted_ttl) = lease.map_or((-1, 0), |it| (it.left(), it.ttl));
+        let (header, keys) = (header(&reply), reply.keys);
+        Ok(Answer {
+            room,
+            ..Answer::of(&LeaseTimeToLiveResponse { header, id, ttl, granted_ttl, keys })
+        })
+    }
+
+    async fn list(&self) -> Result<Answer, Status> {
+        let room = Some(self.quota.write_responses.take(WRITE_RESPONSE_BYTES_MAX).await?);
+        let mut reply = self.at_home(Need::Admission, |_| Call::List).await?;
+        reply.leases.sort_by_key(|it| it.left_ms);
+        let leases = reply.leases.iter().map(|it| LeaseStatus { id: it.id }).collect();
+        Ok(Answer { room, ..Answer::of(&LeaseLeasesResponse { header: header(&reply), leases }) })
+    }
+
+    /// Like a write, the call takes effect only under the rights that the log has at that point.
+    async fn at_home(&self, need: Need<'_>, call: impl Fn(Actor) -> Call) -> Result<Reply, Status> {
+        let Self { api, caller, quota, .. } = self;
+        let mut permit = api.gate.check(caller, need).await?;
+        loop {
+            let actor = match api.gate.denies(caller, Need::Administration) {
+                true => Actor::Client(caller.proof.cert.bearer.name().to_owned()),
+                false => Actor::Administrator,
+            };
+            let encode = |body: &mut _| call(actor).encode(body);
+            // On a turn of its own, so that no renewal waits behind its connection's writes.
+            let command =
+                Command::on_connection(!quota.number, quota.client, permit.version, encode);
+            if let Some(reply) = api.execute_for_leases(HOME, &command).await? {
+                return reply.map_err(errors::rejected);
+            }
+            permit = api.gate.check_again(caller, need)?;
+        }
+    }
+}
+
+impl Api {
+    fn shards_with_copies(&self, lease: &Standing) -> Vec<ShardId> {
+        let others = self.cluster.shards().iter().map(|it| it.id).filter(|&it| it != HOME);
+        lease.copies.clone().unwrap_or_else(|| others.collect())
+    }
+
+    /// For a call that needs no rights. It takes of the `client`'s share.
+    async fn call_leases(&self, shard: ShardId, client: ClientId, call: Call) -> Outcome<Reply> {
+        let command = Command::new(client, u64::MAX, |body| call.encode(body));
+        Ok(self.execute_for_leases(shard, &command).await?.expect("no version is later"))
+    }
+
+    /// `None` if the command's rights are outdated.
+    async fn execute_for_leases(
+        &self,
+        shard: ShardId,
+        command: &Command,
+    ) -> Result<Option<Result<Reply, Rejection>>, Status> {
+        while let Ok(reply) = self.host.execute(shard, command).await.map_err(errors::refused)? {
+            match records::decode_reply(reply).ok_or_else(errors::unknown_outcome)? {
+                Err(Rejection::Unfinished) => {}
+                response => return Ok(Some(response.and_then(|it| Reply::decode(&it)))),
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn header(reply: &Reply) -> Option<ResponseHeader> {
+    Some(ResponseHeader { revision: reply.revision, ..Default::default() })
+}

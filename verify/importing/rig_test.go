@@ -141,9 +141,9 @@ func startEtcdAt(t *testing.T, port int) source {
 }
 
 // startBlindlog needs only what `dev` has done in every release.
-func startBlindlog(t *testing.T, shards int) source {
+func startBlindlog(t *testing.T, shards int, options ...string) source {
 	dir := t.TempDir()
-	start(t, *sourceBinary, "dev", "--dir", dir, "--base-port", fmt.Sprint(firstFreePort(t)), "--shards", fmt.Sprint(shards)).awaitText("\nready")
+	start(t, *sourceBinary, append([]string{"dev", "--dir", dir, "--base-port", fmt.Sprint(firstFreePort(t)), "--shards", fmt.Sprint(shards)}, options...)...).awaitText("\nready")
 	config, err := os.ReadFile(filepath.Join(dir, "cluster.toml"))
 	must(t, err)
 	var endpoints []string

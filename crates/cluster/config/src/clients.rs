@@ -76,6 +76,7 @@ pub struct KeyId(pub u64);
 /// keys, and a comment may quote them; all that an acceptor needs of clients is who administers.
 pub fn without_rights(text: &str) -> String {
     let mut file: toml::Table = text.parse().expect("it is a valid cluster.toml");
+    file.remove("spread");
     let mut administrators = vec![toml::Value::from(ADMINISTRATOR)];
     if let Some(clients) = file.get_mut("client").and_then(toml::Value::as_array_mut) {
         clients.retain(|client| client.get("admin") == Some(&true.into()));

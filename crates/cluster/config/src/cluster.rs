@@ -114,6 +114,7 @@ impl Cluster {
             partitioning: Partitioning {
                 shards: layout.shards.len(),
                 depth: layout.partition_depth,
+                spread: layout.spread,
             },
             tuning: layout.tuning,
             inherited_slots: layout.inherited_slots,
@@ -157,7 +158,8 @@ impl Cluster {
         let Self { sharing, quorums, .. } = self;
         let (threshold, acceptors) = (quorums.threshold(), quorums.acceptors());
         let (prepare, accept) = (quorums.prepare(), quorums.accept());
-        let Partitioning { shards, depth } = self.partitioning;
+        // Acceptors are not told the spread. The shard key's check covers it.
+        let Partitioning { shards, depth, .. } = self.partitioning;
         let depth = depth.map(|depth| format!("-depth-{depth}")).unwrap_or_default();
         let hash = self.shard_key_check.map(|it| format!("-key-{it}")).unwrap_or_default();
         let quorums = format!("{threshold}-of-{acceptors}.quorums-{prepare}-{accept}");

@@ -43,7 +43,9 @@ impl DevCluster {
 
     /// The same, with all that an application would notice of a cluster from `blindlog init`.
     pub fn to_toml_as_init(&self) -> String {
-        self.to_toml() + crate::description::LIMITS
+        const QUORUMS: &str = "\n# prepare + accept";
+        let spread = crate::Spread::default().to_toml() + QUORUMS;
+        self.to_toml().replacen(QUORUMS, &spread, 1) + crate::description::LIMITS
     }
 }
 

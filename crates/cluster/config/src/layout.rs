@@ -43,9 +43,8 @@ pub struct Layout {
     pub version: u64,
     #[serde(default)]
     pub redeals: u32,
-    // Spares the first write below a new prefix one commit in another shard; the time saved was
-    // not measured. Off unless set, as `init` does, because the depth must suit the keys. Set it
-    // before the first start of any real cluster with shards. See journal/partitions.md.
+    pub spread: Option<crate::Spread>,
+    /// What `init` wrote before there was `spread`. With neither, a partition runs to the last `/`.
     pub partition_depth: Option<NonZeroUsize>,
     #[serde(default, deserialize_with = "units::slots")]
     pub inherited_slots: Vec<Slot>,

@@ -21,6 +21,7 @@ mod revocations;
 mod rules;
 mod shard;
 mod spelling;
+mod spread;
 mod tuning;
 mod units;
 
@@ -38,4 +39,5 @@ pub use revocations::{Revocation, node_subject};
 pub use rules::{SHARDS_MAX, Violation};
 pub use shard::{Move, Shard};
 pub use spelling::Spelling;
+pub use spread::Spread;
 pub use tuning::{HISTORY_BYTES_MIN, Pace, Tuning, TxnLimits};

@@ -29,6 +29,7 @@ struct Tables {
     shard: Vec<Table>,
     wan: Option<Table>,
     tuning: Option<Table>,
+    spread: Option<Spanned<Value>>,
     inherited_slots: Option<Spanned<Value>>,
 }
 
@@ -71,6 +72,7 @@ impl Tables {
                 named(node, &["zone"])
             }
             TxnLimits => at(&self.tuning, &["txn_operations_max", "txn_bytes_max"]),
+            SpreadAndDepth => self.spread.iter().map(|it| it.span().start).collect(),
             MissingKey { node, .. } => named(node, &[]),
             StrayKey { node, key, .. } => named(node, std::slice::from_ref(key)),
             NoSuchShare { user, .. } => named(user, &["share"]),

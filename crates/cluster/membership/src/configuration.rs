@@ -183,7 +183,10 @@ fn check_fixed(old: &Cluster, new: &Cluster) -> Result<(), Refusal> {
         ("the shard key", old.shard_key_check == new.shard_key_check),
         ("the public key", old.public_key().ok() == new.public_key().ok()),
         ("[quorums]", old.quorums() == new.quorums()),
-        ("the number of shards, with `partition_depth`,", old.partitioning == new.partitioning),
+        (
+            "the number of shards, with `spread` or `partition_depth`,",
+            old.partitioning == new.partitioning,
+        ),
         ("the number of keepers in a shard", keepers(old) == keepers(new)),
     ];
     let broken = checks.into_iter().find(|(_, is_same)| !is_same);

@@ -63,8 +63,13 @@ impl ShardKey {
     /// Tells this key from any other, and may be public. It covers both halves, and the second
     /// keeps it from being a test of guesses at the first.
     pub fn check(&self) -> u64 {
+        self.check_with(&[])
+    }
+
+    /// The same for the key together with the rule that chooses partitions.
+    pub fn check_with(&self, rule: &[u8]) -> u64 {
         let (for_hash, for_check) = self.0.split_at(KEY_BYTES / 2);
-        short_hmac(for_check, for_hash)
+        short_hmac(for_check, &zeroize::Zeroizing::new([for_hash, rule].concat()))
     }
 }
 

@@ -42,6 +42,9 @@ impl Api {
                 (Ok(shard), Request::Range(RangeRequest { serializable: true, ..range }))
             }
             (request @ Request::Compact(_), Some(shard)) => (Ok(shard), request),
+            (request @ Request::Txn(_), Some(shard)) if self.is_all_in(shard, &request) => {
+                (Ok(shard), request)
+            }
             // Boxed, here and below, so that every call's task need not have room for what is rare.
             (Request::Range(range), _) if range.serializable => {
                 return Box::pin(self.serializable(range, permit, quota, terms, meter)).await;

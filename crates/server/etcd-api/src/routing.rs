@@ -26,23 +26,33 @@ const MARK_PATIENCE: Duration = Duration::from_millis(200);
 pub struct Branches(RwLock<(HashSet<Box<[u8]>>, usize)>);
 
 impl Api {
-    /// Refuses a request that no single log could make atomic.
+    /// Refuses a request that spans partitions, even if they happen to be in one shard. Otherwise an
+    /// application would work or fail by the luck of the hash.
     pub fn shard_of(&self, request: &Request) -> Result<ShardId, Rejection> {
         if self.cluster.shards().len() == 1 {
             return Ok(ShardId(0));
         }
-        if let Request::Compact(_) = request {
+        // Only a client of the keys that are not spread can take revisions to be the cluster's.
+        if matches!(request, Request::Compact(_)) && self.cluster.partitioning.spread.is_none() {
             return Err(Rejection::CompactsShards);
         }
         let spans = request.spans().into_iter();
-        let mut shards = spans.map(|it| self.shard_map.shard_of_range(it.key, it.end));
-        let first = shards.next().unwrap_or(Some(ShardId(0)));
-        first.filter(|_| shards.all(|shard| shard == first)).ok_or(Rejection::SpansShards)
+        let mut partitions = spans.map(|it| self.shard_map.partition_of_range(it.key, it.end));
+        let Some(first) = partitions.next() else { return Ok(ShardId(0)) };
+        let only = first.filter(|_| partitions.all(|it| it == first));
+        Ok(self.shard_map.shard_of_partition(only.ok_or(Rejection::SpansShards)?))
+    }
+
+    pub fn is_all_in(&self, shard: ShardId, request: &Request) -> bool {
+        request
+            .spans()
+            .iter()
+            .all(|it| self.shard_map.shard_of_range(it.key, it.end) == Some(shard))
     }
 
     /// For each put of `request`, whether a branch above it may still lack its mark.
     pub fn unmarked_puts(&self, request: &Request) -> Result<Vec<bool>, Rejection> {
-        let partitioning = self.cluster.partitioning;
+        let partitioning = &self.cluster.partitioning;
         if !partitioning.has_branches() {
             return Ok(Vec::new());
         }

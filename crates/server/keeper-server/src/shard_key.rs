@@ -2,8 +2,8 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
-use config::{Cluster, Partitioning};
+use anyhow::{Context, Result, anyhow};
+use config::{Cluster, Partitioning, Spread};
 use dealing::ShardKey;
 use paxos::{KeyCheck, ShardId};
 
@@ -22,9 +22,13 @@ pub fn path(cluster: &Cluster) -> PathBuf {
 }
 
 /// Stores the key of a new cluster. Returns what its `cluster.toml` must give as `shard_key_check`.
-pub fn create(path: &Path, key: &ShardKey) -> Result<KeyCheck> {
+pub fn create(path: &Path, key: &ShardKey, spread: Option<&Spread>) -> Result<KeyCheck> {
     key_file::create(path, key.expose())?;
-    Ok(KeyCheck(key.check()))
+    Ok(check(key, spread))
+}
+
+fn check(key: &ShardKey, spread: Option<&Spread>) -> KeyCheck {
+    KeyCheck(key.check_with(&spread.map(Spread::to_bytes).unwrap_or_default()))
 }
 
 impl ShardMap {
@@ -33,7 +37,7 @@ impl ShardMap {
     pub fn load(cluster: &Cluster) -> Result<Self> {
         let shards = cluster.shards().len() as u64;
         let key = (shards > 1).then(|| load_key(cluster)).transpose()?;
-        Ok(Self { partitioning: cluster.partitioning, shards, key })
+        Ok(Self { partitioning: cluster.partitioning.clone(), shards, key })
     }
 
     pub fn key(&self) -> Option<&ShardKey> {
@@ -46,9 +50,18 @@ impl ShardMap {
 
     /// The shard of etcd's range from `key` to `end`, or `None` if no one shard is sure to have it.
     pub fn shard_of_range(&self, key: &[u8], end: &[u8]) -> Option<ShardId> {
-        let Some(secret) = &self.key else { return Some(ShardId(0)) };
-        let partition = self.partitioning.partition_of_range(key, end)?;
-        Some(ShardId((secret.hash(partition) % self.shards) as u16))
+        self.partition_of_range(key, end).map(|it| self.shard_of_partition(it))
+    }
+
+    /// With one shard, all keys are one partition.
+    pub fn partition_of_range<'a>(&self, key: &'a [u8], end: &[u8]) -> Option<&'a [u8]> {
+        if self.key.is_some() { self.partitioning.partition_of_range(key, end) } else { Some(&[]) }
+    }
+
+    pub fn shard_of_partition(&self, partition: &[u8]) -> ShardId {
+        let is_spread = self.partitioning.spread.is_none() || !partition.is_empty();
+        let secret = self.key.as_ref().filter(|_| is_spread);
+        ShardId(secret.map_or(0, |it| it.hash(partition) % self.shards) as u16)
     }
 }
 
@@ -60,6 +73,10 @@ fn load_key(cluster: &Cluster) -> Result<ShardKey> {
              node's copy"
         )
     })?;
-    let fits = |key: &ShardKey| key.check() == wanted.0;
-    key_file::require(&path(cluster), "shard key", ShardKey::from_bytes, fits)
+    let fits = |key: &ShardKey| check(key, cluster.partitioning.spread.as_ref()) == wanted;
+    key_file::require(&path(cluster), "shard key", ShardKey::from_bytes, fits).map_err(|error| {
+        anyhow!(
+            "{error:#}. If `spread` was edited in {config}, put that back: it is fixed for life"
+        )
+    })
 }

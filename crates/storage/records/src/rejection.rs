@@ -42,8 +42,9 @@ pub enum Rejection {
     #[error("blindlog: malformed request")]
     Malformed,
     #[error(
-        "blindlog: the request spans shards, so it cannot be atomic; keep it within one partition, \
-         or make a range `serializable` and free of revisions, to read each shard in turn"
+        "blindlog: the request spans shards, or partitions that could be in different ones; keep it \
+         within one partition, or make a range `serializable` and free of revisions, to read each \
+         shard in turn"
     )]
     SpansShards,
     #[error("blindlog: each shard has revisions of its own, and compacts its history by itself")]

@@ -119,12 +119,13 @@ impl Reversal {
 
     async fn commit(&self, edits: Vec<Edit>) -> Result<()> {
         self.cluster.grant(edits.iter().filter_map(|it| it.lease).collect()).await?;
+        let shard = self.shard_map.shard_of(&edits[0].key);
         let compare = edits.iter().map(Edit::comparison).collect();
         let operation = |edit: Edit| RequestOp { request: Some(edit.into_request()) };
         let success = edits.into_iter().map(operation).collect();
         let txn = TxnRequest { compare, success, failure: Vec::new() };
         ensure!(
-            self.cluster.transact(txn).await?,
+            self.cluster.transact(shard, txn).await?,
             "a client has written under the prefix meanwhile. Its write was kept, and the restore \
              is unfinished; run it again"
         );

@@ -98,6 +98,17 @@ impl Source {
             found.extend(headers.iter().map(|it| (it.cluster_id, it.revision)));
             probed += PROBES_PER_SHARD;
         }
+        // Where only some prefixes are spread, those keys were all in shard 0. Earlier releases
+        // and etcd ignore a shard's number, and this one refuses the number after its last.
+        for shard in (found.len() as u16..).map(ShardId) {
+            let header = match (Self { shard: Some(shard), ..self.clone() }).header(ZERO, 0).await {
+                Err(error) if has_code(&error, Code::InvalidArgument) => break,
+                header => header?,
+            };
+            if found.insert(header.cluster_id, header.revision).is_some() {
+                break;
+            }
+        }
         Ok(found)
     }
 
@@ -187,5 +198,9 @@ pub(crate) fn range(key: Bytes, range_end: Bytes, revision: i64) -> RangeRequest
 }
 
 pub(crate) fn is_too_large(error: &anyhow::Error) -> bool {
-    error.downcast_ref::<Failed>().is_some_and(|it| it.status.code() == Code::ResourceExhausted)
+    has_code(error, Code::ResourceExhausted)
+}
+
+fn has_code(error: &anyhow::Error, code: Code) -> bool {
+    error.downcast_ref::<Failed>().is_some_and(|it| it.status.code() == code)
 }

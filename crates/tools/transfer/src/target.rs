@@ -31,7 +31,7 @@ pub struct Target {
 impl Target {
     pub fn connect(cluster: &Cluster) -> Result<Self> {
         let shards = cluster.shards().iter().map(|shard| Endpoints::of_shard(cluster, shard));
-        let (shard_map, partitioning) = (ShardMap::load(cluster)?, cluster.partitioning);
+        let (shard_map, partitioning) = (ShardMap::load(cluster)?, cluster.partitioning.clone());
         Ok(Self { shards: shards.collect::<Result<_>>()?, shard_map, partitioning })
     }
 

@@ -5,13 +5,14 @@ use etcd_proto::kv_client::KvClient;
 use etcd_proto::load_request::Step;
 use etcd_proto::loader_client::LoaderClient;
 use etcd_proto::{BackupNote, LoadRequest, TxnRequest};
+use paxos::ShardId;
 
 use crate::Source;
 
 impl Source {
-    /// Returns whether its comparisons held.
-    pub async fn transact(&self, txn: TxnRequest) -> Result<bool> {
-        let request = once(txn);
+    /// Returns whether its comparisons held. It may span the partitions of `shard`.
+    pub async fn transact(&self, shard: ShardId, txn: TxnRequest) -> Result<bool> {
+        let request = once(txn, shard);
         let call = async |channel| KvClient::new(channel).txn(request()).await;
         Ok(self.endpoints.call(call).await?.into_inner().succeeded)
     }
@@ -28,11 +29,12 @@ impl Source {
 }
 
 /// Makes tries of a write that share one request id, so that it is applied once.
-fn once<T: Clone>(write: T) -> impl Fn() -> tonic::Request<T> {
+fn once<T: Clone>(write: T, shard: ShardId) -> impl Fn() -> tonic::Request<T> {
     let id = rand::random::<u64>();
     move || {
         let mut request = tonic::Request::new(write.clone());
         request.metadata_mut().insert("blindlog-request-id", id.into());
+        request.metadata_mut().insert("blindlog-shard", shard.0.into());
         request
     }
 }

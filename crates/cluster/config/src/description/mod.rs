@@ -35,6 +35,7 @@ struct Description {
     // range must then stay in one partition. Set it if one leader's link or one keeper's disk is
     // too small. See journal/shards-on-machines.md.
     shards: Option<NonZeroUsize>,
+    spread: Option<crate::Spread>,
     partition_depth: Option<NonZeroUsize>,
     #[serde(default)]
     shared_names: Vec<units::HostName>,

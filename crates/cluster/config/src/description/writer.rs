@@ -1,7 +1,6 @@
 //! Writes out a description as `cluster.toml`, and remembers where each table came from.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::num::NonZeroUsize;
 use std::ops::Range;
 
 use itertools::Itertools;
@@ -38,11 +37,14 @@ pub struct Written {
 
 pub fn write(description: &Description, id: ClusterId, shares: &[Vec<usize>]) -> Written {
     let QuorumSizes { acceptors, threshold, prepare, accept } = QUORUMS;
-    let depth = description.shards.map(|_| {
-        let depth = description.partition_depth.map_or(2, NonZeroUsize::get);
-        format!(
-            "# Keys that agree up to this many \"/\" are in one shard.\npartition_depth = {depth}\n"
-        )
+    let partitions = description.shards.map(|_| {
+        let depth = description.partition_depth.map(|depth| {
+            format!(
+                "# Keys that agree up to this many \"/\" are in one shard.\npartition_depth = {depth}\n"
+            )
+        });
+        let spread = description.spread.clone().or_else(|| depth.is_none().then(Default::default));
+        spread.map(|it| it.to_toml()).into_iter().chain(depth).join("")
     });
     let shared_names = (!description.shared_names.is_empty()).then(|| {
         let names = Value::try_from(&description.shared_names).expect("it is TOML");
@@ -52,7 +54,7 @@ pub fn write(description: &Description, id: ClusterId, shares: &[Vec<usize>]) ->
         include_str!("head.toml"),
         id = id,
         sharing = description.sharing.unwrap_or(Sharing::Ssms),
-        options = depth.into_iter().chain(shared_names).join(""),
+        options = partitions.into_iter().chain(shared_names).join(""),
         acceptors = acceptors,
         threshold = threshold,
         prepare = prepare,

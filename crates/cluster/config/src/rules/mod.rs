@@ -49,6 +49,9 @@ fn violations(layout: &Layout, quorums: Quorums, spelling: Spelling) -> Vec<Viol
     machines_are_apart(layout, spelling, &mut found);
     clients_are_distinct_and_one_administers(layout, &mut found);
     transactions_fit_in_a_slot(layout, &mut found);
+    if layout.spread.is_some() && layout.partition_depth.is_some() {
+        found.push(Violation::SpreadAndDepth);
+    }
     tables::shards_are_complete(layout, quorums, &mut found);
     found
 }

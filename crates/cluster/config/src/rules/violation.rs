@@ -70,6 +70,8 @@ pub enum Violation {
          `txn_bytes_max` to \"{}MiB\" at most", TxnLimits::MAX.operations, TxnLimits::MAX.bytes >> 20
     )]
     TxnLimits,
+    #[error("`spread` and `partition_depth` are two ways to choose partitions; keep only one")]
+    SpreadAndDepth,
     #[error("too many shards: {0}; use at most {SHARDS_MAX}")]
     TooManyShards(usize),
     #[error("shard {shard} {problem}")]

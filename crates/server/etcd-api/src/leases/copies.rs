@@ -53,7 +53,7 @@ impl Api {
                 }
                 sleep(INTERVAL).await;
             }
-            self.revoke_copy(shard, client, id).await
+            self.revoke_copy(shard, client, id).await.map(drop)
         });
         async { ending.await.unwrap_or_else(|_| Err(errors::unknown_outcome())) }
     }

@@ -105,7 +105,11 @@ impl ClusterFile {
         self.document["founders"] = founders.into();
         if cluster.shards().len() > 1 {
             let key = inherited.unwrap_or_else(|| ShardKey::random(&mut rand::rng()));
-            let check = shard_key::create(&shard_key::path(&cluster), &key)?;
+            let check = shard_key::create(
+                &shard_key::path(&cluster),
+                &key,
+                cluster.partitioning.spread.as_ref(),
+            )?;
             self.name_key("shard_key_check", check, "shard.key");
         }
         Ok(())

@@ -86,7 +86,7 @@ impl Stage {
         if text.contains("[[shard]]") {
             let key = dealing::ShardKey::random(&mut rand::rng());
             let check =
-                keeper_server::shard_key::create(&site_key.with_file_name("shard.key"), &key)
+                keeper_server::shard_key::create(&site_key.with_file_name("shard.key"), &key, None)
                     .unwrap();
             text.insert_str(0, &format!("shard_key_check = \"{check}\"\n"));
         }

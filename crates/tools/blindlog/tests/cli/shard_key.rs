@@ -77,6 +77,10 @@ fn a_keeper_needs_the_shard_key_and_recover_finds_it_in_a_trimmed_log() {
     fs::remove_dir_all(lost.path("pki")).unwrap();
     let providers_copy = Cluster::parse(&config, "cluster.toml").unwrap().text_for(Role::Acceptor);
     assert!(!providers_copy.contains(key.trim()));
+    assert_recovered(&lost, providers_copy, &before);
+}
+
+fn assert_recovered(lost: &Site, providers_copy: String, before: &[(u64, Value)]) {
     fs::write(lost.path("cluster.toml"), providers_copy).unwrap();
     let (new, folders) = (lost.successor(), (3..=7).map(|it| format!(" data/acceptor-{it}")));
     let folders = String::from_iter(folders);
@@ -87,4 +91,22 @@ fn a_keeper_needs_the_shard_key_and_recover_finds_it_in_a_trimmed_log() {
     let after = look_up(&new);
     assert!(after.iter().map(|it| &it.1).eq(before.iter().map(|it| &it.1)), "{after:?}");
     assert!(after.iter().all(|(_, records)| records.is_array()));
+}
+
+#[test]
+fn the_spread_cannot_change_and_recover_finds_it_in_the_log() {
+    let lost = Site::new();
+    let mut dev = lost.dev("--shards 2 --as-init");
+    for patient in 0..PATIENTS {
+        lost.etcdctl(&format!("put patient/{patient}/allergy nuts")).unwrap();
+    }
+    let (before, config) = (look_up(&lost), lost.config());
+    fs::write(lost.path("cluster.toml"), config.replace("\"patient/\"", "\"ward/\"")).unwrap();
+    assert_refused(lost.run("apply --yes"), "`spread`");
+    dev.stop(Signal::TERM);
+    assert_refused(lost.run("serve --node keeper-a1"), "If `spread` was edited");
+
+    let providers_copy = Cluster::parse(&config, "cluster.toml").unwrap().text_for(Role::Acceptor);
+    assert!(!providers_copy.contains("patient"));
+    assert_recovered(&lost, providers_copy, &before);
 }

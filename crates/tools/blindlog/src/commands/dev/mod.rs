@@ -41,12 +41,13 @@ pub struct Args {
     // Gains nothing on one machine but a rehearsal. Off because a transaction or range must then
     // stay in one partition. Turn it on to try an application against that rule. See
     // journal/partitions.md, and for the gain on many machines journal/shards-on-machines.md.
-    /// How many logs a new cluster has. A key's partition is the key up to its last "/" [default: 1]
+    /// How many logs a new cluster has. Without --as-init, a key's partition is the key up to its last "/" [default: 1]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=SHARDS_MAX))]
     shards: Option<u16>,
-    // Gains a true rehearsal of production. Off because scripts rely on etcd's limits under `dev`.
+    // Gains a true rehearsal of production. Off because scripts rely on `dev` as it always was.
     // Turn it on to develop an application. See journal/whole-bundles.md.
-    /// Give a new cluster the limits that `init` writes: transactions of 10,000 operations and 32 MiB
+    /// Set a new cluster up as `init` does: transactions of 10,000 operations and 32 MiB, and with
+    /// --shards, only the keys under "patient/" are spread
     #[arg(long)]
     as_init: bool,
     // Gains what `init --site-key` does, at a cost in time that was not measured. Off because

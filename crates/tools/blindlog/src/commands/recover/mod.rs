@@ -149,6 +149,11 @@ fn recover(args: Args, complaints: &mut Complaints) -> Result<()> {
         list.display()
     );
     let latest = configurations.into_iter().max_by_key(|it| it.version);
+    // An acceptor's file lacks it, and without it no record would be found.
+    if let Some(latest) = &latest {
+        let logged = ClusterFile::new(&latest.text, args.config.clone())?;
+        file.document["spread"] = logged.document.get("spread").cloned().unwrap_or_default();
+    }
     if let Some(latest) = latest.filter(|it| it.version > lost.version) {
         file.take_clients(&ClusterFile::new(&latest.text, args.config.clone())?);
         verdicts.push(format!(

@@ -167,7 +167,9 @@ func TestFromBlindlogWithShards(t *testing.T) {
 func TestEveryShardOfASourceThatSpreadsOnlyPatientsIsFound(t *testing.T) {
 	t.Parallel()
 	from := startBlindlog(t, 3, "--as-init")
-	fill(t, from.Client, 50)
+	for patient := range 20 {
+		put(t, from.Client, partition(patient)+"name", "ada")
+	}
 	c, ours := startTarget(t, cluster.Options{AsInit: true, Shards: 2})
 	from.importInto(t, c).awaitEnd(true, opened)
 	requireSameRange(t, from.Client, ours, "", clientv3.WithSerializable())

@@ -1,8 +1,15 @@
-//! Generates the messages and gRPC stubs from `proto/`, without needing `protoc`.
+//! Generates the messages, their JSON and the gRPC stubs from `proto/`, without needing `protoc`.
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");
-    let descriptors = protox::compile(["etcd.proto", "lease.proto", "load.proto"], ["proto"])?;
+    let files = ["etcd.proto", "election.proto", "lease.proto", "load.proto"];
+    let descriptors = protox::compile(files, ["proto"])?;
+    // As etcd's gateway reads and writes it.
+    let mut json = pbjson_build::Builder::new();
+    for file in descriptors.file.iter().filter(|it| it.name() != "load.proto") {
+        json.register_file_descriptor(file.clone());
+    }
+    json.preserve_proto_field_names().ignore_unknown_fields().build(&[".etcdserverpb"])?;
     tonic_prost_build::configure()
         .bytes(".")
         .skip_debug(["."])

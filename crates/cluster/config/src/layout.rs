@@ -43,6 +43,8 @@ pub struct Layout {
     pub version: u64,
     #[serde(default)]
     pub redeals: u32,
+    #[serde(default = "crate::protocol::first")]
+    pub protocol: u32,
     pub spread: Option<crate::Spread>,
     /// What `init` wrote before there was `spread`. With neither, a partition runs to the last `/`.
     pub partition_depth: Option<NonZeroUsize>,

@@ -15,6 +15,7 @@ use tonic::{Code, Status};
 
 use crate::answer::Answer;
 use crate::cork::Progress;
+use crate::elections::{Election, ElectionMethod};
 use crate::grpc::{self, Incoming, MESSAGE_BYTES_MAX, Responder, decode};
 use crate::inflow::Inflow;
 use crate::keepalive::Keepalive;
@@ -27,7 +28,7 @@ use crate::readers::off_thread;
 use crate::receipt::Receipts;
 use crate::rights::{Caller, Need};
 use crate::tables::Tables;
-use crate::{Api, errors, operations, turns, watch};
+use crate::{Api, errors, gateway, gzip, operations, turns, watch};
 
 /// Room for a large token. As HTTP/2 counts them, with 32 bytes for each field.
 const METADATA_BYTES_MAX: usize = 32 << 10;
@@ -41,7 +42,7 @@ const ABANDONED_TIME: Duration = Duration::from_millis(500);
 
 pub struct Connection {
     pub api: Arc<Api>,
-    place: Place,
+    pub place: Place,
     pub caller: Caller,
     pub quota: ConnectionQuota,
     pub tables: Arc<Tables>,
@@ -52,6 +53,8 @@ pub struct Connection {
     first_call_at: OnceLock<Instant>,
     pub sending: Progress,
     receiving: Progress,
+    /// Opened by the first call in JSON.
+    pub gateway: tokio::sync::OnceCell<Arc<gateway::Gateway>>,
 }
 
 type Decoder = fn(Bytes) -> Result<records::Request, Status>;
@@ -59,12 +62,14 @@ type Decoder = fn(Bytes) -> Result<records::Request, Status>;
 enum Method {
     Kv(Decoder),
     Cluster(Question),
+    Election(ElectionMethod),
 }
 
 enum Question {
     MemberList,
     Alarm,
     Status,
+    MoveLeader,
     Load,
     Lease(LeaseMethod),
 }
@@ -92,6 +97,7 @@ impl Connection {
             first_call_at: OnceLock::new(),
             sending,
             receiving,
+            gateway: Default::default(),
         })
     }
 
@@ -116,6 +122,9 @@ impl Connection {
     }
 
     pub async fn serve_call(self: Arc<Self>, call: http::Request<RecvStream>, mut to: Responder) {
+        if gateway::serves(&call) {
+            return gateway::http2::serve(self, call, to).await;
+        }
         let _entry = self.tables.entry();
         let is_watch = call.uri().path() == "/etcdserverpb.Watch/Watch";
         let is_renewal = call.uri().path() == "/etcdserverpb.Lease/LeaseKeepAlive";
@@ -151,6 +160,10 @@ impl Connection {
         };
         if call.uri().path() == "/etcdserverpb.KV/RangeStream" {
             return Box::pin(self.clone().stream_range(call, to, meter)).await;
+        }
+        if call.uri().path() == "/v3electionpb.Election/Observe" {
+            let election = Election::new(self.clone(), Metadata::of(call.headers()));
+            return Box::pin(election.observe(call.into_body(), to)).await;
         }
         let answer = tokio::select! {
             biased;
@@ -214,6 +227,9 @@ impl Connection {
             Method::Kv(decode) => self.kv(decode, message, &metadata, meter).await,
             // Boxed, so that every other call's task need not have room for it.
             Method::Cluster(question) => Box::pin(self.describe(question, message)).await,
+            Method::Election(method) => {
+                Box::pin(Election::new(self.clone(), metadata).answer(method, message)).await
+            }
         }
     }
 
@@ -234,12 +250,24 @@ impl Connection {
             let mut incoming = Incoming::begin(stream, bytes_max, &self.receiving).await?;
             let memory = quota.memory(incoming.length(), incoming.held_bytes_max());
             let memory = incoming.stream.gather_during(memory).await?;
-            Ok((incoming.finish(&self.receiving).await?, memory))
+            let is_compressed = incoming.is_compressed;
+            let message = incoming.finish(&self.receiving).await?;
+            if !is_compressed {
+                return Ok((message, memory));
+            }
+            drop(memory);
+            Box::pin(async {
+                let length = gzip::inflated_length(&message, bytes_max)?;
+                let memory = quota.memory(length.max(message.len()), message.len()).await?;
+                let inflating = async move { gzip::inflate(&message, length) };
+                Ok((api.large_calls.clone().run(inflating).await?, memory))
+            })
+            .await
         });
         api.closing.unless_late(arrival, || false).await
     }
 
-    async fn kv(
+    pub async fn kv(
         &self,
         decode: Decoder,
         message: Bytes,
@@ -289,6 +317,11 @@ impl Connection {
             }
             Question::Load => api.load(decode(message)?, caller, quota).await,
             Question::Lease(method) => self.lease(method, message).await,
+            Question::MoveLeader => {
+                api.host.confirm_rights().await.map_err(errors::refused)?;
+                api.gate.check_again(caller, Need::Administration)?;
+                api.move_leader(decode(message)?).await
+            }
             Question::Status => {
                 api.gate.check(caller, Need::Administration).await?;
                 let status = api.status(quota).await;
@@ -311,7 +344,7 @@ fn check_metadata(call: &http::Request<RecvStream>) -> Result<(), Status> {
 }
 
 /// As HTTP/2 counts them.
-fn header_bytes(call: &http::Request<RecvStream>) -> usize {
+pub fn header_bytes(call: &http::Request<RecvStream>) -> usize {
     let fields = call.headers().iter().map(|(name, value)| name.as_str().len() + value.len() + 32);
     let (path, host) = (call.uri().path_and_query(), call.uri().authority());
     fields.sum::<usize>()
@@ -321,7 +354,7 @@ fn header_bytes(call: &http::Request<RecvStream>) -> usize {
 
 impl Method {
     fn at(path: &str) -> Result<Self, Status> {
-        Ok(match path.strip_prefix("/etcdserverpb.").unwrap_or_default() {
+        Ok(match path.strip_prefix("/etcdserverpb.").unwrap_or(path) {
             "KV/Range" => Self::Kv(|message| decode(message).map(Range)),
             "KV/Put" => Self::Kv(|message| decode(message).map(Put)),
             "KV/DeleteRange" => Self::Kv(|message| decode(message).map(DeleteRange)),
@@ -334,6 +367,13 @@ impl Method {
             "Lease/LeaseRevoke" => Self::Cluster(Question::Lease(LeaseMethod::Revoke)),
             "Lease/LeaseTimeToLive" => Self::Cluster(Question::Lease(LeaseMethod::TimeToLive)),
             "Lease/LeaseLeases" => Self::Cluster(Question::Lease(LeaseMethod::List)),
+            "Maintenance/MoveLeader" => Self::Cluster(Question::MoveLeader),
+            "/v3lockpb.Lock/Lock" => Self::Election(ElectionMethod::Lock),
+            "/v3lockpb.Lock/Unlock" => Self::Election(ElectionMethod::Unlock),
+            "/v3electionpb.Election/Campaign" => Self::Election(ElectionMethod::Campaign),
+            "/v3electionpb.Election/Proclaim" => Self::Election(ElectionMethod::Proclaim),
+            "/v3electionpb.Election/Leader" => Self::Election(ElectionMethod::Leader),
+            "/v3electionpb.Election/Resign" => Self::Election(ElectionMethod::Resign),
             "Loader/Load" => Self::Cluster(Question::Load),
             _ => return Err(errors::unsupported(path)),
         })

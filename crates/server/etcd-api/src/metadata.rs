@@ -66,6 +66,10 @@ impl Metadata {
         Self { shard: NamedShard::of(headers), library, deadline, id: id.map(|id| id.cloned()) }
     }
 
+    pub fn without_id(self) -> Self {
+        Self { id: Ok(None), ..self }
+    }
+
     /// For a write. `message` is `request` as it came.
     pub fn request_id(
         &self,

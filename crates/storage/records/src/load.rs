@@ -106,6 +106,9 @@ impl Loading<'_> {
                     leases::load(self.tx, self.lease_clock, lease.id, Some(lease.ttl))?;
                 }
             }
+            (Step::Compact(revision), Phase::Changes) if revision <= self.state.revision => {
+                self.counters.compacted = self.counters.compacted.max(revision);
+            }
             (Step::Checked(_), Phase::Changes) => self.state.is_checked = true,
             (Step::Clear(_), Phase::Records | Phase::Changes) => {
                 let swept = Stamp { revision: i64::MAX, change: 0 };

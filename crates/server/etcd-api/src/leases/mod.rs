@@ -32,20 +32,20 @@ pub enum LeaseMethod {
 impl Connection {
     pub async fn lease(&self, method: LeaseMethod, message: Bytes) -> Result<Answer, Status> {
         match method {
-            LeaseMethod::Grant => self.grant(decode(message)?).await,
+            LeaseMethod::Grant => Ok(Answer::of(&self.grant(decode(message)?).await?)),
             LeaseMethod::Revoke => self.revoke(decode(message)?).await,
             LeaseMethod::TimeToLive => self.time_to_live(decode(message)?).await,
             LeaseMethod::List => self.list().await,
         }
     }
 
-    async fn grant(&self, request: LeaseGrantRequest) -> Result<Answer, Status> {
+    pub async fn grant(&self, request: LeaseGrantRequest) -> Result<LeaseGrantResponse, Status> {
         let id = if request.id == 0 { rand::random_range(1..=i64::MAX) } else { request.id };
         let name = self.caller.proof.cert.bearer.name();
         let grant = |_| Call::Grant { id, ttl: request.ttl, owner: name.to_owned() };
         let reply = self.at_home(Need::Lease, grant).await?;
         let ttl = reply.leases.first().ok_or_else(errors::unknown_outcome)?.ttl;
-        Ok(Answer::of(&LeaseGrantResponse { header: header(&reply), id, ttl }))
+        Ok(LeaseGrantResponse { header: header(&reply), id, ttl })
     }
 
     async fn revoke(

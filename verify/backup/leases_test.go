@@ -19,7 +19,7 @@ func TestKeysAreRestoredWithTheirLeases(t *testing.T) {
 	}
 	right := s.records("")
 	v.backUp(s).succeeds(upToDate)
-	s.loseAllData()
+	s = startSite(t, cluster.Options{Shards: 3})
 	for _, flags := range [][]string{nil, {"--prefix=patient/", "--yes"}} {
 		v.restore(s, flags...).succeeds("Restored")
 		requireSame(t, s.records(""), right, false)

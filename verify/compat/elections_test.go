@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	v3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/types/known/emptypb"
 )
@@ -41,7 +42,7 @@ func begin(t *testing.T, ctx context.Context, client *v3.Client, method string, 
 	return func() string {
 		var answer pb.CompactionResponse // all but its header stays encoded
 		if err := call.RecvMsg(&answer); err != nil {
-			return fmt.Sprint(method, ": ", err)
+			return fmt.Sprint(method, ": ", status.Convert(err).Message())
 		}
 		return fmt.Sprintf("%s: revision %d, %q", method, answer.Header.Revision, answer.XXX_unrecognized)
 	}

@@ -71,6 +71,8 @@ impl Election {
             Lock | Campaign => {
                 let (leader, revision) = self.campaign(decode(message)?).await?;
                 let key = leader.key.clone();
+                // As in etcd, a campaign is dated from its entry.
+                let revision = if let Lock = method { revision } else { leader.rev };
                 let response = match method {
                     Lock => LockResponse { header: None, key: key.clone() }.encode_to_vec(),
                     _ => CampaignResponse { header: None, leader: Some(leader) }.encode_to_vec(),

@@ -1,0 +1,5 @@
+module go.etcd.io/etcd/server/v3
+
+go 1.26.8
+
+require blindlog/verify v0.0.0

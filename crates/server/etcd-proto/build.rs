@@ -2,11 +2,12 @@
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");
-    let files = ["etcd.proto", "election.proto", "lease.proto", "load.proto"];
-    let descriptors = protox::compile(files, ["proto"])?;
+    let etcds = ["etcd.proto", "election.proto", "lease.proto"];
+    let descriptors =
+        protox::compile(etcds.iter().chain(&["erase.proto", "load.proto"]), ["proto"])?;
     // As etcd's gateway reads and writes it.
     let mut json = pbjson_build::Builder::new();
-    for file in descriptors.file.iter().filter(|it| it.name() != "load.proto") {
+    for file in descriptors.file.iter().filter(|it| etcds.contains(&it.name())) {
         json.register_file_descriptor(file.clone());
     }
     json.preserve_proto_field_names().ignore_unknown_fields().build(&[".etcdserverpb"])?;

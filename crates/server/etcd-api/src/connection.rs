@@ -72,6 +72,8 @@ enum Question {
     MoveLeader,
     Load,
     Lease(LeaseMethod),
+    Erase,
+    Erasures,
 }
 
 impl Connection {
@@ -315,8 +317,23 @@ impl Connection {
                 let alarms = api.alarm(decode(message)?, quota).await;
                 api.gate.check_again(caller, Need::Admission).and(alarms)
             }
-            Question::Load => api.load(decode(message)?, caller, quota).await,
             Question::Lease(method) => self.lease(method, message).await,
+            Question::Load => {
+                let request: etcd_proto::LoadRequest = decode(message)?;
+                api.administer(request.shard, caller, quota).await?.load(request).await
+            }
+            Question::Erase => {
+                let request: etcd_proto::EraseRequest = decode(message)?;
+                let shard = api.administer(request.shard, caller, quota).await?;
+                shard.execute(|to| records::erase_command(&request, to)).await
+            }
+            Question::Erasures => {
+                let request: etcd_proto::ErasuresRequest = decode(message)?;
+                api.administer(request.shard, caller, quota)
+                    .await?
+                    .list_erasures(request.from)
+                    .await
+            }
             Question::MoveLeader => {
                 api.host.confirm_rights().await.map_err(errors::refused)?;
                 api.gate.check_again(caller, Need::Administration)?;
@@ -367,6 +384,8 @@ impl Method {
             "Lease/LeaseRevoke" => Self::Cluster(Question::Lease(LeaseMethod::Revoke)),
             "Lease/LeaseTimeToLive" => Self::Cluster(Question::Lease(LeaseMethod::TimeToLive)),
             "Lease/LeaseLeases" => Self::Cluster(Question::Lease(LeaseMethod::List)),
+            "Eraser/Erase" => Self::Cluster(Question::Erase),
+            "Eraser/List" => Self::Cluster(Question::Erasures),
             "Maintenance/MoveLeader" => Self::Cluster(Question::MoveLeader),
             "/v3lockpb.Lock/Lock" => Self::Election(ElectionMethod::Lock),
             "/v3lockpb.Lock/Unlock" => Self::Election(ElectionMethod::Unlock),

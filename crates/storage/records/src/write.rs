@@ -199,7 +199,7 @@ impl<'a> Writing<'a> {
         if put.key.len() > KEY_BYTES_MAX { Err(Rejection::KeyTooLong.into()) } else { Ok(()) }
     }
 
-    fn add_version(
+    pub fn add_version(
         &mut self,
         key: Bytes,
         latest: Latest,

@@ -1,10 +1,10 @@
-//! The [`Auditor`] challenges each acceptor for random stored shares, and for its fragments of random
+//! The [`Challenger`] challenges each acceptor for random stored shares, and for its fragments of random
 //! live values and of the newest, so that a provider that discards data is found before the data is needed.
 //!
 //! A dealing is for life, so the leader can deal the share again and compare. Fewer than a
 //! threshold of acceptors cannot work out a share that they have not kept.
 //!
-//! The three kinds are audited apart, so that sound answers of one do not make up for another. A
+//! The three kinds are challenged apart, so that sound answers of one do not make up for another. A
 //! large archive would otherwise hide for long that nothing new is being stored.
 
 use std::time::Duration;
@@ -29,14 +29,14 @@ const SUSPICION_MAX: u32 = 5 * SUSPICION_PER_MISS;
 /// How often one challenge is repeated before the acceptor is named for ignoring it.
 const REPEATS_MAX: u32 = 15;
 
-pub(super) struct Auditor {
-    shares: Vec<Audit>,
+pub(super) struct Challenger {
+    shares: Vec<Challenge>,
     /// By [`Pick`].
-    values: [Vec<Audit>; 2],
+    values: [Vec<Challenge>; 2],
 }
 
 #[derive(Default)]
-struct Audit {
+struct Challenge {
     state: State,
     due_at: Duration,
     /// The slots below this had been sent to it when it was last asked.
@@ -61,10 +61,10 @@ enum State {
     Dealing,
 }
 
-impl Auditor {
+impl Challenger {
     pub fn new(quorums: Quorums) -> Self {
-        let audits = || quorums.positions().map(|_| Audit::default()).collect();
-        Self { shares: audits(), values: [audits(), audits()] }
+        let challenges = || quorums.positions().map(|_| Challenge::default()).collect();
+        Self { shares: challenges(), values: [challenges(), challenges()] }
     }
 
     pub fn poll(&mut self, leader: &mut Leader, cx: &mut Context) {
@@ -72,7 +72,7 @@ impl Auditor {
         self.challenge_values(Pick::Random, leader, cx);
         self.challenge_values(Pick::Newest, leader, cx);
         for id in cx.settings.quorums.positions() {
-            if self.audits_of(id).any(|audit| audit.unanswered > REPEATS_MAX + 1) {
+            if self.challenges_of(id).any(|challenge| challenge.unanswered > REPEATS_MAX + 1) {
                 cx.liars.accuse(id, Offence::IgnoredChallenges);
             } else {
                 cx.liars.excuse(id);
@@ -88,15 +88,16 @@ impl Auditor {
         leader: &Leader,
         cx: &mut Context,
     ) {
-        let (audit, slot) = (&mut self.shares[from.index()], fetched.slots.start);
-        let is_awaited = matches!(audit.state, State::Asked(to, at) if (to, at) == (session, slot));
+        let (challenge, slot) = (&mut self.shares[from.index()], fetched.slots.start);
+        let is_awaited =
+            matches!(challenge.state, State::Asked(to, at) if (to, at) == (session, slot));
         if !is_awaited {
             return;
         } else if slot < leader.chain().start() {
-            return audit.record(from, Finding::Trimmed, cx);
+            return challenge.record(from, Finding::Trimmed, cx);
         }
         let Some((member, number)) = leader.membership().holder(from) else { return };
-        audit.state = State::Dealing;
+        challenge.state = State::Dealing;
         let (dealer, excerpt) = (cx.settings.dealer.clone(), cx.log.entry(slot));
         let share = fetched.shares.into_iter().next();
         cx.run(Lane::Any, session.ballot, move || {
@@ -105,7 +106,7 @@ impl Auditor {
                 .first()
                 .filter(|it| dealer.can_deal(it))
                 .map(|entry| dealer.deal_one(entry, number));
-            Ok(TermResult::Audited(member, compare(share, dealt)))
+            Ok(TermResult::Challenged(member, compare(share, dealt)))
         });
     }
 
@@ -120,12 +121,13 @@ impl Auditor {
         expected: Option<Fragment>,
         cx: &Context,
     ) {
-        let audit = &mut self.values[pick as usize][id.index()];
+        let challenge = &mut self.values[pick as usize][id.index()];
         match expected {
-            _ if !matches!(audit.state, State::Dealing) => {}
-            Some(expected) => audit.state = State::Expecting(None, expected),
+            _ if !matches!(challenge.state, State::Dealing) => {}
+            Some(expected) => challenge.state = State::Expecting(None, expected),
             None => {
-                (audit.state, audit.due_at) = (State::Idle, cx.now + cx.settings.timing().silence)
+                (challenge.state, challenge.due_at) =
+                    (State::Idle, cx.now + cx.settings.timing().silence)
             }
         }
     }
@@ -138,59 +140,65 @@ impl Auditor {
         answer: &Fragments,
         cx: &mut Context,
     ) -> bool {
-        self.values.iter_mut().any(|audits| audits[from.index()].judge(from, session, answer, cx))
+        self.values
+            .iter_mut()
+            .any(|challenges| challenges[from.index()].judge(from, session, answer, cx))
     }
 
     /// Another acceptor has this position now.
     pub fn forget(&mut self, id: AcceptorId) {
-        self.audits_of(id).for_each(|audit| *audit = Audit::default());
+        self.challenges_of(id).for_each(|challenge| *challenge = Challenge::default());
     }
 
-    fn audits_of(&mut self, id: AcceptorId) -> impl Iterator<Item = &mut Audit> {
-        self.values.iter_mut().chain([&mut self.shares]).map(move |audits| &mut audits[id.index()])
+    fn challenges_of(&mut self, id: AcceptorId) -> impl Iterator<Item = &mut Challenge> {
+        self.values
+            .iter_mut()
+            .chain([&mut self.shares])
+            .map(move |challenges| &mut challenges[id.index()])
     }
 
     fn challenge_shares(&mut self, leader: &mut Leader, cx: &mut Context) {
-        for (id, audit) in cx.settings.quorums.positions().zip(&mut self.shares) {
+        for (id, challenge) in cx.settings.quorums.positions().zip(&mut self.shares) {
             let Some(view) = leader.acceptor(id) else { continue };
             let stored = leader.chain().start()..view.matched.min(leader.committed());
-            let slot = match audit.state {
+            let slot = match challenge.state {
                 // Otherwise it must answer even for a slot that is gone, and a late answer will do.
                 State::Asked(_, slot) if slot < stored.start && view.lacks(slot) => {
-                    audit.state = State::Idle;
+                    challenge.state = State::Idle;
                     continue;
                 }
                 // Only now that it has been asked does it admit that the share is gone.
                 State::Asked(_, slot) if view.lacks(slot) => {
-                    audit.record(id, Finding::Missing, cx);
+                    challenge.record(id, Finding::Missing, cx);
                     continue;
                 }
-                _ if audit.due_at > cx.now => continue,
+                _ if challenge.due_at > cx.now => continue,
                 // The answer comes after the writes before it, however slow its disk is.
-                State::Asked(..) if view.matched < audit.sent_before => continue,
+                State::Asked(..) if view.matched < challenge.sent_before => continue,
                 // A large answer that is on its way holds up all that the acceptor says after it.
-                State::Asked(..) if view.heard_at < audit.due_at => continue,
+                State::Asked(..) if view.heard_at < challenge.due_at => continue,
                 State::Asked(_, slot) => slot,
                 State::Idle if !stored.is_empty() => {
                     Slot(cx.rng.random_range(stored.start.0..stored.end.0))
                 }
                 State::Idle | State::Expecting(..) | State::Dealing => continue,
             };
-            audit.sent_before = view.next.unwrap_or_default();
+            challenge.sent_before = view.next.unwrap_or_default();
             // It stays due until one is sent, so reporting damage at that moment is no way out.
             if let Some(session) = leader.challenge(id, slot) {
-                audit.note_asked(State::Asked(session, slot), cx);
+                challenge.note_asked(State::Asked(session, slot), cx);
             }
         }
     }
 
     fn challenge_values(&mut self, pick: Pick, leader: &mut Leader, cx: &mut Context) {
-        for (id, audit) in cx.settings.quorums.positions().zip(&mut self.values[pick as usize]) {
+        for (id, challenge) in cx.settings.quorums.positions().zip(&mut self.values[pick as usize])
+        {
             let Some(view) = leader.acceptor(id) else { continue };
-            let (session, expected) = match &audit.state {
+            let (session, expected) = match &challenge.state {
                 State::Expecting(session, expected) => (*session, expected.clone()),
-                State::Idle if audit.due_at <= cx.now => {
-                    audit.choose_value(id, pick, leader, cx);
+                State::Idle if challenge.due_at <= cx.now => {
+                    challenge.choose_value(id, pick, leader, cx);
                     continue;
                 }
                 _ => continue,
@@ -201,29 +209,29 @@ impl Auditor {
             // Once asked, it must answer even for a value that is gone: silence is no way out.
             let is_gone = is_released(address, cx);
             if session.is_none() && is_gone {
-                (audit.state, audit.due_at) =
+                (challenge.state, challenge.due_at) =
                     (State::Idle, cx.now + cx.settings.timing().heartbeat * 4);
             } else if session.is_none() && !is_stored {
                 // It stays due, and then another is, so reporting damage now and then is no way out.
-                if cx.now > audit.due_at + cx.settings.timing().silence {
-                    (audit.state, audit.due_at) = (State::Idle, cx.now);
+                if cx.now > challenge.due_at + cx.settings.timing().silence {
+                    (challenge.state, challenge.due_at) = (State::Idle, cx.now);
                 }
             } else if lacks && !is_gone {
-                audit.record(id, Finding::Missing, cx);
+                challenge.record(id, Finding::Missing, cx);
             } else if (is_stored || is_gone)
-                && audit.due_at <= cx.now
+                && challenge.due_at <= cx.now
                 && (session.is_none()
-                    || view.matched >= audit.sent_before && view.heard_at >= audit.due_at)
+                    || view.matched >= challenge.sent_before && view.heard_at >= challenge.due_at)
             {
                 let session = leader.fetch_fragments(id, [address].into_iter().collect());
-                (audit.sent_before, audit.last_asked) = (sent, Some(address));
-                audit.note_asked(State::Expecting(session, expected), cx);
+                (challenge.sent_before, challenge.last_asked) = (sent, Some(address));
+                challenge.note_asked(State::Expecting(session, expected), cx);
             }
         }
     }
 }
 
-impl Audit {
+impl Challenge {
     fn choose_value(&mut self, id: AcceptorId, pick: Pick, leader: &Leader, cx: &mut Context) {
         let reader = cx.log.reader().clone();
         // An older list would name values that an earlier leader has released.

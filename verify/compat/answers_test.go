@@ -17,6 +17,7 @@ import (
 )
 
 var seeds = flag.Uint64("seeds", 6, "how many sequences of random requests to compare")
+var isLater = flag.Bool("etcd-3.7", false, "allow for where the etcd on the PATH differs from 3.4: in which fault of a transaction it names, and in leaving leases out of keys_only")
 
 const requestsPerSeed = 500
 
@@ -59,8 +60,9 @@ func (p *pair) send(t *testing.T, request message) {
 	defer cancel()
 	p.sent++
 	want, revision, err := ask(ctx, p.etcd, request)
-	got, _, _ := ask(ctx, p.keepers[p.sent%len(p.keepers)], request)
-	if got != want {
+	got, _, ours := ask(ctx, p.keepers[p.sent%len(p.keepers)], request)
+	_, isTxn := request.(*pb.TxnRequest)
+	if got != want && !(*isLater && isTxn && err != nil && ours != nil) {
 		t.Fatalf("request %d: %T %.3000s\n    etcd: %.3000s\nblindlog: %.3000s", p.sent, request, request, want, got)
 	}
 	p.revision = max(p.revision, revision)

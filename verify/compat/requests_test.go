@@ -107,7 +107,7 @@ func (g *generator) rangeRequest() *pb.RangeRequest {
 	r := &pb.RangeRequest{
 		Revision:          g.sometimesRevision(3),
 		Serializable:      g.oneIn(4),
-		KeysOnly:          g.oneIn(5),
+		KeysOnly:          g.oneIn(5) && !(g.hasLeases && *isLater),
 		CountOnly:         g.oneIn(8),
 		MinModRevision:    g.sometimesRevision(8),
 		MaxModRevision:    g.sometimesRevision(8),

@@ -35,3 +35,6 @@ The check for duplicate keys, the order of the write set and the pages of a watc
 
 Only the last was built. Ordinary requests pay nothing, since the flag lies in the row of counters that each reads anyway. The count in the answer comes from
 the buckets at the start, and is exact because nothing else can change the range.
+
+The answer's revision was at first that of a read which waited for the range. An independent check showed that a put could get in before that read, so that
+the range was not empty at the delete's own revision, and a watch from the next one missed the put. The last piece's revision is now kept in a row.

@@ -105,7 +105,7 @@ func TestAPrefixThatFitsInNoSlotIsDeleted(t *testing.T) {
 	}
 	do(t, client, clientv3.OpPut("old/new", ""))
 	again := doAs(t, client, "delete", clientv3.OpDelete("old/", clientv3.WithPrefix())).Del()
-	if again.Deleted != gone.Deleted || count(t, client, "old/") != 1 {
+	if again.Deleted != gone.Deleted || again.Header.Revision != gone.Header.Revision || count(t, client, "old/") != 1 {
 		t.Fatal("a second try was carried out too")
 	}
 }

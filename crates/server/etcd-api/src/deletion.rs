@@ -3,14 +3,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use etcd_proto::{DeleteRangeResponse, RangeRequest, RangeResponse};
+use keeper_server::Command;
 use paxos::ShardId;
-use records::{Rejection, Request};
+use records::Rejection;
+use store::ClientId;
 use tonic::Status;
 
-use crate::answer::Answer;
-use crate::quota::ConnectionQuota;
-use crate::{Api, errors, grpc};
+use crate::{Api, errors};
 
 const PAUSE: Duration = Duration::from_millis(100);
 
@@ -23,26 +22,26 @@ impl Api {
         }
     }
 
-    /// Gives the `response` to a delete from `key` on a revision at which all of it is done.
+    /// `begun` is the response of a delete that has only begun.
     pub async fn await_deletion(
         &self,
         shard: ShardId,
-        key: Bytes,
-        response: Bytes,
-        quota: &ConnectionQuota,
-    ) -> Result<Answer, Status> {
-        let probe = Request::Range(RangeRequest { key, count_only: true, ..Default::default() });
-        let header = loop {
-            match self.read(shard, probe.clone(), quota).await {
-                Ok(Ok(found)) => break grpc::decode::<RangeResponse>(found.response)?.header,
-                Ok(Err(Rejection::Deleting)) if self.pause_for_deletion().await.is_ok() => {}
-                // Any other error would tell the client that nothing was deleted.
-                _ => return Err(errors::unknown_outcome()),
+        client: ClientId,
+        begun: Bytes,
+    ) -> Result<Bytes, Status> {
+        let command = Command::new(client, u64::MAX, |body| records::finish_delete(&begun, body));
+        // Any other error would tell the client that nothing was deleted.
+        while self.pause_for_deletion().await.is_ok() {
+            match self.host.execute(shard, &command).await {
+                Ok(Ok(reply)) => match records::decode_reply(reply) {
+                    Some(Err(Rejection::Deleting)) => {}
+                    Some(outcome) => return outcome.map_err(errors::rejected),
+                    None => break,
+                },
+                Err(keeper::Refusal::Busy) => {}
+                _ => break,
             }
-        };
-        Ok(Answer {
-            shard,
-            ..Answer::of(&DeleteRangeResponse { header, ..grpc::decode(response)? })
-        })
+        }
+        Err(errors::unknown_outcome())
     }
 }

@@ -128,8 +128,7 @@ impl Api {
             }
         }
         let mut surveys = 0;
-        let deleted_from =
-            if let Request::DeleteRange(it) = &request { Some(it.key.clone()) } else { None };
+        let is_delete = matches!(request, Request::DeleteRange(_));
         loop {
             let seal = |request: Request| {
                 Command::on_connection(quota.number, quota.client, permit.version, |body| {
@@ -178,13 +177,12 @@ impl Api {
                 }
                 Some(Err(Rejection::Deleting)) => self.pause_for_deletion().await?,
                 Some(Err(rejection)) => return Ok(Err(rejection)),
-                Some(Ok(response)) => {
-                    return match deleted_from.filter(|_| records::is_unfinished_delete(&response)) {
-                        Some(key) => {
-                            Box::pin(self.await_deletion(shard, key, response, quota)).await.map(Ok)
-                        }
-                        None => Ok(Ok(Answer { shard, response, room })),
-                    };
+                Some(Ok(mut response)) => {
+                    if is_delete && records::is_unfinished_delete(&response) {
+                        response =
+                            Box::pin(self.await_deletion(shard, quota.client, response)).await?;
+                    }
+                    return Ok(Ok(Answer { shard, response, room }));
                 }
                 None => {}
             }

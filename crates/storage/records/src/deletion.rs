@@ -4,6 +4,8 @@
 //! each batch, at a revision of its own, whoever leads. Until the last piece, every request that
 //! touches the range is told to wait. So no present state shows a part of it, and other keys go on.
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
 use etcd_proto::{DeleteRangeRequest, DeleteRangeResponse};
 use prost::Message;
@@ -11,11 +13,17 @@ use serde::{Deserialize, Serialize};
 use store::{Error, Transaction, View};
 
 use crate::counts::Counter;
+use crate::response::header;
 use crate::rows::{self, Counters, KEY_BYTES_MAX, Latest, inconsistent, open_end};
 use crate::write::Writing;
 use crate::{Failure, Rejection, Request, Span, rejection};
 
+/// Opens the command, and the keys of both rows.
+pub(crate) const DELETION: u8 = b'd';
 const ROW: &[u8] = b"d";
+const ENDS: &[u8] = b"de";
+/// For tries with request ids. So many deletions take longer than an id is kept.
+const ENDS_KEPT: usize = 1024;
 
 /// Up to so many are deleted at one revision, unless their keys are long.
 pub(crate) const KEYS_AT_ONCE: usize = 250_000;
@@ -35,10 +43,39 @@ struct Deletion {
     next: Bytes,
 }
 
-/// Whether this is the response to a DeleteRange that is still under way. It lacks its header.
+/// The revisions before and after each of the last deletions.
+#[derive(Default, Serialize, Deserialize)]
+struct Ends(VecDeque<(i64, i64)>);
+
+/// Whether this is the response to a DeleteRange that has only begun. Its header has the revision
+/// before that, negated.
 pub fn is_unfinished_delete(response: &[u8]) -> bool {
-    response.len() <= DeleteRangeResponse { deleted: -1, ..Default::default() }.encoded_len()
-        && DeleteRangeResponse::decode(response).is_ok_and(|it| it.header.is_none())
+    let longest = DeleteRangeResponse { header: header(-1), deleted: -1, prev_kvs: Vec::new() };
+    response.len() <= longest.encoded_len()
+        && DeleteRangeResponse::decode(response)
+            .is_ok_and(|it| it.header.unwrap_or_default().revision < 0)
+}
+
+/// The command that turns such a response into the one for its client, with the revision of the last
+/// piece. It is rejected until there is one.
+pub fn finish_delete(response: &[u8], to: &mut Vec<u8>) {
+    to.push(DELETION);
+    to.extend_from_slice(response);
+}
+
+pub(crate) fn finish(command: &[u8], tx: &Transaction) -> Result<Bytes, Failure> {
+    if tx.is_held() {
+        return Err(Error::Refused(store::Lack::Cleaning).into());
+    }
+    let begun = DeleteRangeResponse::decode(&command[1..]).or(Err(Rejection::Malformed))?;
+    let revision = begun.header.unwrap_or_default().revision.saturating_neg();
+    if let Some((_, end)) = Ends::load(tx)?.0.into_iter().find(|it| it.0 == revision) {
+        Ok(rejection::accept(&DeleteRangeResponse { header: header(end), ..begun }))
+    } else if Counters::load(tx)?.is_deleting {
+        Err(Rejection::Deleting.into())
+    } else {
+        Err(Rejection::AnswerGone { revision, succeeded: true }.into())
+    }
 }
 
 pub(crate) fn begin(delete: &DeleteRangeRequest, tx: &mut Transaction) -> Result<Bytes, Failure> {
@@ -53,7 +90,8 @@ pub(crate) fn begin(delete: &DeleteRangeRequest, tx: &mut Transaction) -> Result
     let deleted = counter.count(start.clone(), open_end(&end))?;
     Deletion { revision: counters.revision, next: start.clone(), start, end }.save(tx);
     Counters { is_deleting: true, ..counters }.save(tx);
-    Ok(rejection::accept(&DeleteRangeResponse { deleted, ..Default::default() }))
+    let header = header(-counters.revision);
+    Ok(rejection::accept(&DeleteRangeResponse { header, deleted, prev_kvs: Vec::new() }))
 }
 
 /// Deletes the next piece.
@@ -75,9 +113,21 @@ pub(crate) fn advance(writing: &mut Writing) -> Result<(), Failure> {
     writing.counters.is_deleting = next.is_some();
     match next {
         Some(next) => Deletion { next, ..deletion }.save(writing.tx),
-        None => writing.tx.delete(ROW),
+        None => {
+            let mut ends = Ends::load(writing.tx)?;
+            ends.0.push_front((deletion.revision, writing.counters.revision));
+            ends.0.truncate(ENDS_KEPT);
+            writing.tx.put(ENDS, &rows::encode(&ends), Bytes::new());
+            writing.tx.delete(ROW);
+        }
     }
     Ok(())
+}
+
+impl Ends {
+    fn load(view: &impl View) -> Result<Self, Error> {
+        view.get(ENDS)?.map_or(Ok(Self::default()), |row| rows::decode(&row))
+    }
 }
 
 impl Deletion {

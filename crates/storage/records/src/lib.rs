@@ -50,7 +50,7 @@ pub use branch::{
 };
 pub use chunk::{Chunk, last_chunk, read_chunk, read_loaded};
 pub use counts::derive;
-pub use deletion::is_unfinished_delete;
+pub use deletion::{finish_delete, is_unfinished_delete};
 pub use erasure::{ERASED_PREFIX_BYTES_MAX, erase_command, list_erasures, prefix_end};
 pub use history::History;
 pub use ids::{ID_BYTES_MAX, IdLimits, RequestId};
@@ -183,6 +183,9 @@ impl Records {
         }
         if command.first() == Some(&load::LOAD) {
             return self.load(command, tx);
+        }
+        if command.first() == Some(&deletion::DELETION) {
+            return deletion::finish(&command, tx);
         }
         if command.first() == Some(&leases::LEASE) {
             return self.leasing(tx).execute(&command);

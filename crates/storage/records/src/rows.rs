@@ -5,7 +5,7 @@
 //! | `b` + partition |          |           |
 //! | `c`         | [`Counters`] |           |
 //! | `e`, and more | [erasures](crate::erasure) | |
-//! | `d`         | [a large delete](crate::deletion) that is under way | |
+//! | `d`, `de`   | [large deletes](crate::deletion) | |
 //! | `i`, and more | [request ids](crate::ids) | |
 //! | `k` + key   | [`Latest`]   |           |
 //! | `l`         | the state of [a load](crate::load) | |

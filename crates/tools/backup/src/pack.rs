@@ -32,7 +32,7 @@ pub enum Contents {
     Records { scan: u64, first: Bytes, last: Bytes },
 }
 
-/// A record or a change. A pack's index is a list of these.
+/// A record or a change. A pack's index is a list of these, and then of their leases if they have any.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Row {
     pub(crate) key: Bytes,
@@ -40,8 +40,10 @@ pub struct Row {
     pub(crate) mod_revision: i64,
     /// Zero for a delete.
     pub(crate) version: i64,
+    #[serde(skip)]
     pub(crate) lease: i64,
     /// Zero if the lease had ended by the time the row was stored.
+    #[serde(skip)]
     pub(crate) lease_ttl: i64,
     /// A change was written before this time.
     pub(crate) dated: Time,
@@ -99,7 +101,11 @@ impl Pack {
     ) -> Result<Self> {
         let id = rand::random();
         let mut pack = Self { generation, id, shard, contents, index_bytes: 0, bytes: 0 };
-        let (name, index) = (pack.name(), postcard::to_stdvec(&rows)?);
+        let (name, mut index) = (pack.name(), postcard::to_stdvec(&rows)?);
+        if rows.iter().any(|it| it.lease != 0) {
+            let leases = Vec::from_iter(rows.iter().map(|it| (it.lease, it.lease_ttl)));
+            index = postcard::to_extend(&leases, index)?;
+        }
         let value_bytes = rows.iter().map(|row| row.value.len()).sum::<usize>();
         let mut sealed = Vec::with_capacity(index.len() + value_bytes + 2 * SEAL_BYTES);
         archive.key().seal(&name, [&index[..]], &mut sealed);
@@ -114,7 +120,9 @@ impl Pack {
     /// The rows, without their values.
     pub async fn read_index(&self, archive: &Archive) -> Result<Vec<Row>> {
         let name = self.name();
-        archive.decode(&name, archive.get_part(&name, 0..self.index_bytes, self.bytes).await?)
+        let sealed = archive.get_part(&name, 0..self.index_bytes, self.bytes).await?;
+        let index = archive.key().open(&name, sealed).map_err(|it| archive.blame(it, &name))?;
+        decode_index(&index).map_err(|_| archive.blame(Refusal::LaterFormat, &name))
     }
 
     /// The rows of its `index` that are `chosen`, with their values.
@@ -159,6 +167,16 @@ impl Pack {
         }
         Ok(records)
     }
+}
+
+fn decode_index(index: &[u8]) -> postcard::Result<Vec<Row>> {
+    let (mut rows, rest): (Vec<Row>, _) = postcard::take_from_bytes(index)?;
+    if !rest.is_empty() {
+        for (row, lease) in rows.iter_mut().zip(postcard::from_bytes::<Vec<_>>(rest)?) {
+            (row.lease, row.lease_ttl) = lease;
+        }
+    }
+    Ok(rows)
 }
 
 fn values_name(name: &str) -> String {

@@ -17,7 +17,9 @@ fn no_part_of_a_large_delete_shows_and_any_leader_finishes_it() {
     let before = rig.revision();
     let response = rig.write(delete("l", "m")).unwrap();
     assert!(records::is_unfinished_delete(&response));
-    assert_eq!(DeleteRangeResponse::decode(response).unwrap().deleted, 700);
+    let mut finish = Vec::new();
+    records::finish_delete(&response, &mut finish);
+    assert_eq!(rig.execute(vec![finish.clone().into()]), [Err(Rejection::Deleting)]);
 
     let all = Request::Range(RangeRequest { count_only: true, ..everything() });
     assert_eq!(rig.read(&all, UNLIMITED), Err(Rejection::Deleting));
@@ -33,7 +35,10 @@ fn no_part_of_a_large_delete_shows_and_any_leader_finishes_it() {
     rig.settle();
     assert_eq!(RangeResponse::decode(rig.read(&all, UNLIMITED).unwrap()).unwrap().count, 2);
     rig.write(put("lz", "new")).unwrap();
+    let answer =
+        DeleteRangeResponse::decode(rig.execute(vec![finish.into()]).remove(0).unwrap()).unwrap();
+    assert_eq!((answer.deleted, answer.header.unwrap().revision), (700, rig.revision() - 1));
     rig.write_all([delete("a", "z"), compact(rig.revision() + 1)]);
     rig.settle();
-    assert_eq!(rig.rows(), 1);
+    assert_eq!(rig.rows(), 2);
 }

@@ -42,3 +42,16 @@ shards on three keepers it leaves one leading three after some failures.
 
 Each shard has connections of its own. That cost nothing to build, since a link already was one
 shard's, and a stuck shard then cannot block the head of another's queue.
+
+## Spreading only what is named
+
+With `partition_depth = 2` every tree was spread. An application could not watch `/` or compact, and a transaction over a patient and an index entry
+succeeded 160 times of 615 on four shards, by the luck of the hash. So `init` now writes `spread = ["patient/"]`, and such a transaction is always refused.
+
+| for the other keys | why not |
+|---|---|
+| Each tree in the shard that its first segment hashes to | It balances better, but no transaction could span two trees, and a range over keys without a slash would need marks again. |
+| **All in shard 0** | Chosen. Leases and a Compact without a shard go there too, so an application that knows nothing of shards works. |
+
+The prefixes are parts of keys, so acceptors are not told them, and they cannot be in the charter. The shard key's check covers them instead: a keeper with another list does not
+start, and `recover` takes the list from the log. One thing broke: `import` found a source's shards by probing random keys, which now all land in shard 0. It also asks by number.

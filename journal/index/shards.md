@@ -1,6 +1,6 @@
 # Shards
 
-- [partitions](../partitions.md): why a prefix cannot tell whether it is one partition, and how requests find their leader.
+- [partitions](../partitions.md): why a prefix cannot tell whether it is one partition, which keys are spread, and how requests find their leader.
 - [moving-a-seat](../moving-a-seat.md): never two acceptors in one seat, and the design that a power cut stopped for good (superseded).
 - [membership](../membership.md): changing the members through consensus, which replaced that.
 - [shards-on-machines](../shards-on-machines.md): one shard against its links, and ten machines to eighty.

@@ -12,6 +12,7 @@
 - [uncommitted-suffix](../uncommitted-suffix.md): syncing a batch before it commits, without writing it twice.
 - [record-rows](../record-rows.md): how records and their history lie in the store.
 - [whole-bundles](../whole-bundles.md): transactions of 32 MiB, and deletes that fit in no slot.
+- [leases](../leases.md): a clock of served time in the log, and copies in other shards.
 - [stale-rights](../stale-rights.md): what a keeper may say before it has heard of a revocation.
 - [watch](../watch.md): where watchers get their events, so that writes pay nothing.
 - [value-separation](../value-separation.md): sending each record once, and compacting on every node by itself.

@@ -89,10 +89,13 @@ impl Leader<'_> {
         let (before, mut done, mut logged) = (elsewhere(), 0, BTreeMap::<_, u64>::new());
         let busy = meters::Busy::new(0, "executor");
         let (start, busy_before) = (Instant::now(), busy.total());
+        let mut longest_stall = Duration::ZERO;
         while done < puts {
+            let stalled_at = Instant::now();
             while self.reader.usage().unwritten_bytes > 64 << 20 {
                 thread::sleep(Duration::from_millis(1));
             }
+            longest_stall = longest_stall.max(stalled_at.elapsed());
             self.gc_scanner.consult(&self.standing);
             while let Some(job) = self.gc_scanner.next_job() {
                 self.gc_scanner.finish(timed(&mut cleaning, || job.run())?);
@@ -166,6 +169,7 @@ impl Leader<'_> {
             "  {:.0} a second, with the next three jobs on one thread",
             done as f64 / start.elapsed().as_secs_f64()
         );
+        println!("  the disk and the index held it up for {longest_stall:.1?} at most");
         report("execute", executing, done);
         let in_order = (busy.total() - busy_before).as_secs_f64() * 1e6 / done as f64;
         println!("  in order {in_order:5.2} µs of that, by the wall clock");

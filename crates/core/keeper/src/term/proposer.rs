@@ -324,7 +324,8 @@ impl Proposer {
             return Awaited::Space;
         }
         // A narrow window gets one run at a time. A second would make a slot of the few bytes left.
-        let has_credit = credit_bytes > self.runs.bytes() + tuning.batch_bytes_max;
+        let next_bytes = self.queue.bytes().min(tuning.batch_bytes_max);
+        let has_credit = credit_bytes > self.runs.bytes() + next_bytes;
         if !self.runs.is_empty() && !has_credit || slots_free <= self.runs.len() {
             return Awaited::Executor;
         }

@@ -62,7 +62,7 @@ impl Fences {
         while low < high {
             let middle = low.midpoint(high);
             let fence = &self.fences[middle];
-            let kept = &self.keys[fence.key_start as usize..][..fence.key_bytes as usize];
+            let kept = self.kept(fence);
             let is_below = match kept.cmp(start) {
                 Ordering::Equal if kept.len() == KEPT_BYTES => ends_below(fence.handle())?,
                 order => order.is_lt(),
@@ -72,8 +72,17 @@ impl Fences {
         Ok(low)
     }
 
+    /// The start of each block's last key, and the block's size.
+    pub fn ends(&self) -> impl Iterator<Item = (&[u8], u64)> {
+        self.fences.iter().map(|fence| (self.kept(fence), fence.size.into()))
+    }
+
     pub fn blocks_from(&self, position: usize) -> impl Iterator<Item = BlockHandle> {
         self.fences[position..].iter().map(Fence::handle)
+    }
+
+    fn kept(&self, fence: &Fence) -> &[u8] {
+        &self.keys[fence.key_start as usize..][..fence.key_bytes as usize]
     }
 }
 

@@ -36,22 +36,23 @@ pub fn map<T: Send + Sync>(keys: &[&[u8]], find: impl Fn(&[u8]) -> T + Sync) -> 
     found
 }
 
-fn map_in_lanes<T: Send + Sync>(
-    keys: &[&[u8]],
+/// The calling thread is one of the `lanes`.
+pub fn map_in_lanes<K: Copy + Sync, T: Send + Sync>(
+    keys: &[K],
     lanes: usize,
-    find: impl Fn(&[u8]) -> T + Sync,
+    find: impl Fn(K) -> T + Sync,
 ) -> impl Iterator<Item = T> {
     let found: Vec<_> = keys.iter().map(|_| OnceLock::new()).collect();
     let next = AtomicUsize::new(0);
     let lane = || {
         while let index = next.fetch_add(1, Relaxed)
-            && let Some(key) = keys.get(index)
+            && let Some(&key) = keys.get(index)
         {
             found[index].get_or_init(|| find(key));
         }
     };
     thread::scope(|scope| {
-        for _ in 1..lanes {
+        for _ in 1..lanes.min(keys.len()) {
             // A lane that cannot start leaves its share to the others.
             let _ = thread::Builder::new().name("index-lane".into()).spawn_scoped(scope, lane);
         }

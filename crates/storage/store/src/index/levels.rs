@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::table::TableReader;
 use super::tables::Run;
 use crate::Result;
+use crate::merge::KeyRange;
 use crate::space::MERGE_BYTES_MAX;
 
 const ADDED_RUNS_PER_MERGE: usize = 4;
@@ -52,10 +54,7 @@ impl<Table> Levels<Table> {
 impl Levels {
     /// Deeper levels go first. So none that is merged into is over its size, which bounds a merge.
     pub fn due(&self, table_bytes: u64) -> Option<Merge> {
-        let is_over = |&level: &usize| {
-            let factor = LEVEL_FACTOR.saturating_pow(level as u32);
-            bytes(&self.merged[level]) > factor.saturating_mul(FIRST_LEVEL_TABLES * table_bytes)
-        };
+        let is_over = |&level: &usize| self.excess_bytes(level, table_bytes) > 0;
         if let Some(level) = (0..self.merged.len()).rfind(is_over) {
             let merges =
                 self.merged[level].iter().map(|it| self.onto(level + 1, vec![vec![it.clone()]]));
@@ -70,6 +69,16 @@ impl Levels {
             oldest = &oldest[1..];
         }
         Some(self.onto(0, oldest.to_vec()))
+    }
+
+    /// How many checkpoints wait to be merged, or have only been merged into a level that has no
+    /// room for them. So it falls a little with each merge, and not all at once after many.
+    pub fn backlog(&self, table_bytes: u64) -> usize {
+        let excess = (0..self.merged.len()).map(|level| self.excess_bytes(level, table_bytes));
+        let (runs, added_bytes) = (self.added.len() as u64, self.added.iter().map(bytes).sum());
+        let in_levels = (runs * excess.sum::<u64>()).checked_div(added_bytes).unwrap_or(0);
+        // A level that is far over its size must not hold up the first few checkpoints.
+        (runs + in_levels.min(3 * runs)) as usize
     }
 
     /// Of one table of format v8, if any is left.
@@ -105,6 +114,12 @@ impl Levels {
         self.added.retain(|run| !run.is_empty());
     }
 
+    fn excess_bytes(&self, level: usize, table_bytes: u64) -> u64 {
+        let factor = LEVEL_FACTOR.saturating_pow(level as u32);
+        let size = factor.saturating_mul(FIRST_LEVEL_TABLES * table_bytes);
+        bytes(&self.merged[level]).saturating_sub(size)
+    }
+
     /// Merges `inputs` with the tables of `level` that they overlap.
     fn onto(&self, level: usize, mut inputs: Vec<Run>) -> Merge {
         let first = inputs.iter().flatten().map(|it| it.first_key()).min();
@@ -115,6 +130,25 @@ impl Levels {
         let beneath = beneath.cloned().collect();
         inputs.push(beneath);
         Merge { inputs, level: Some(level) }
+    }
+}
+
+impl Merge {
+    /// Divides all keys into ranges, in order, whose inputs take about `bytes_max` or less.
+    pub fn parts(&self, bytes_max: u64) -> Vec<KeyRange<'_>> {
+        let total = self.inputs.iter().map(bytes).sum::<u64>();
+        let part_bytes = total / total.div_ceil(bytes_max).max(1);
+        let runs = self.inputs.iter().map(|run| run.iter().flat_map(|table| table.block_ends()));
+        let (mut parts, mut from, mut taken) = (Vec::new(), &[][..], 0);
+        for (key, block_bytes) in runs.kmerge() {
+            if taken >= part_bytes && key > from {
+                parts.push((std::mem::replace(&mut from, key), Some(key)));
+                taken = 0;
+            }
+            taken += block_bytes;
+        }
+        parts.push((from, None));
+        parts
     }
 }
 

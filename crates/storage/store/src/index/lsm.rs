@@ -24,10 +24,10 @@ use super::tree::{self, Tree};
 use super::{Checkpoint, Index, Mark, Memtable};
 use crate::{Cache, Error, Keyring, Options, Result};
 
-/// Every lookup visits every run, so past this many, checkpoints wait for merges.
-const UNMERGED_RUNS_MAX: usize = 24;
+/// Every lookup visits every run, so past this backlog, checkpoints wait for merges.
+const BACKLOG_MAX: usize = 24;
 
-/// While merges have no room they wait only past this many, since it takes checkpoints to finish
+/// While merges have no room they wait only past this many runs, since it takes checkpoints to finish
 /// the pass that frees the old tree.
 const UNMERGED_RUNS_LIMIT: usize = 240;
 
@@ -221,8 +221,7 @@ impl Saver {
     fn must_wait_for_merges(&self) -> bool {
         let (tree, headroom) = (&self.young.tree, &self.common.headroom);
         let can_merge = || headroom.free_bytes() >= headroom.to_merge_some(tree.bytes_on_disk());
-        let runs = tree.unmerged_runs();
-        runs >= UNMERGED_RUNS_LIMIT || runs >= UNMERGED_RUNS_MAX && can_merge()
+        tree.unmerged_runs() >= UNMERGED_RUNS_LIMIT || tree.backlog() >= BACKLOG_MAX && can_merge()
     }
 
     fn grow_old(&mut self, derived: &[u8]) -> Result<()> {

@@ -127,9 +127,16 @@ impl TableReader {
         self.listing.bytes
     }
 
-    /// All of them, in large reads that pass the cache by.
-    pub fn items(&self) -> impl Iterator<Item = Result<InternalValue>> {
-        let mut handles = self.fences.blocks_from(0);
+    pub fn block_ends(&self) -> impl Iterator<Item = (&[u8], u64)> {
+        self.fences.ends()
+    }
+
+    /// All from that key on, in large reads that pass the cache by.
+    pub fn items<'a>(
+        &'a self,
+        from: &'a [u8],
+    ) -> Result<impl Iterator<Item = Result<InternalValue>>> {
+        let mut handles = self.blocks_from(from, Wait::ForDisk)?;
         let read = move |handles: &[BlockHandle]| {
             let (start, last) = (*handles[0].offset(), handles[handles.len() - 1]);
             let bytes =
@@ -140,6 +147,7 @@ impl TableReader {
                 let block = DataBlock::new(self.decoder.decode(handle, own)?);
                 items.extend(block.iter().map(|item| item.materialize(block.as_slice())));
             }
+            items.drain(..items.partition_point(|it: &InternalValue| *it.key.user_key < *from));
             Ok(items)
         };
         let next = move || {
@@ -149,7 +157,7 @@ impl TableReader {
             _ = rustix::fs::fadvise(&self.file, end, bytes, Advice::WillNeed);
             Some(read(&some))
         };
-        std::iter::from_fn(next).flatten_ok()
+        Ok(std::iter::from_fn(next).flatten_ok())
     }
 
     /// `hash` is the filter's hash of `key`. A table has at most one version of a key.

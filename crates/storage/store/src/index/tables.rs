@@ -155,17 +155,21 @@ pub fn find(runs: &[Run], key: &[u8], wait: Wait) -> Result<Option<InternalValue
 }
 
 /// The newest item of each key, ascending, with labels and tombstones.
-pub fn all_items(runs: &[Run]) -> impl Iterator<Item = Result<InternalValue>> {
+pub fn items<'a>(
+    runs: &'a [Run],
+    (from, to): KeyRange<'a>,
+) -> impl Iterator<Item = Result<InternalValue>> {
     fn key(item: &Result<InternalValue>) -> Option<&[u8]> {
         item.as_ref().ok().map(|it| &*it.key.user_key)
     }
-    let runs = runs
-        .iter()
-        .enumerate()
-        .map(|(age, run)| run.iter().flat_map(|table| table.items()).map(move |item| (item, age)));
+    let runs = runs.iter().enumerate().map(|(age, run)| {
+        let tables = tables_from(run, from).iter().map(|table| table.items(from));
+        tables.flatten_ok().map(move |item| (item.flatten(), age))
+    });
     // Errors come first, and none is dropped. Boxed, since the heap moves its iterators about.
     let items = runs.map(Box::new).kmerge_by(|a, b| (key(&a.0), a.1) < (key(&b.0), b.1));
-    items.map(|(item, _)| item).dedup_by(|a, b| a.is_ok() && key(a) == key(b))
+    let items = items.map(|(item, _)| item).dedup_by(|a, b| a.is_ok() && key(a) == key(b));
+    items.take_while(move |item| to.is_none() || key(item) < to)
 }
 
 fn tables_from<'a>(run: &'a Run, key: &[u8]) -> &'a [Arc<TableReader>] {

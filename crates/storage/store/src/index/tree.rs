@@ -9,19 +9,20 @@ use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use itertools::Itertools;
 use lsm_tree::{InternalValue, ValueType};
 use parking_lot::Mutex;
 
 use super::headroom::Headroom;
+use super::lanes::map_in_lanes;
 use super::levels::{self, Levels, Merge};
 use super::table::{self, Listing, TableReader};
 use super::tables::{
-    CANARY_KEY, DELETED, DERIVED_FIRST_BYTES, DERIVED_KEYS, LABEL_KEY, Label, Run, all_items,
-    encode_key, find, read_error,
+    CANARY_KEY, DELETED, DERIVED_FIRST_BYTES, DERIVED_KEYS, LABEL_KEY, Label, Run, encode_key,
+    find, items, read_error,
 };
 use super::writer::write_table;
 use super::{Memtable, v8};
@@ -32,6 +33,10 @@ const NEXT_MANIFEST: &str = "next";
 
 /// Each table holds its file open: 500 million rows of 50 bytes make about 400.
 const TABLE_BYTES: u64 = if cfg!(test) { 16 << 10 } else { 64 << 20 };
+
+/// A merge takes another thread for each so many of its backlog. At a steady load it has one.
+const BACKLOG_PER_LANE: usize = 6;
+const LANES_MAX: usize = 5;
 
 /// Clones share it. One thread may add to it while another merges.
 #[derive(Clone)]
@@ -96,6 +101,11 @@ impl Tree {
         self.levels.lock().added.len()
     }
 
+    /// See [`Levels::backlog`].
+    pub fn backlog(&self) -> usize {
+        self.levels.lock().backlog(TABLE_BYTES)
+    }
+
     /// Adds one run, durably, and all or nothing. `beneath` is the old tree, if any.
     pub fn add(
         &self,
@@ -144,7 +154,9 @@ impl Tree {
     }
 
     fn add_items(&self, items: impl Iterator<Item = Result<InternalValue>>) -> Result<()> {
-        self.commit(self.write_run(items)?, |levels, run| levels.added.insert(0, run.clone()))
+        self.commit(self.write_run(items, TABLE_BYTES)?, |levels, run| {
+            levels.added.insert(0, run.clone())
+        })
     }
 
     fn merge(&self, merge: &Merge, forgets_deletes: bool) -> Result<()> {
@@ -152,20 +164,34 @@ impl Tree {
         if matches!(&inputs[..], [only] if !only.is_clear()) && !forgets_deletes {
             return self.commit(Unlisted::default(), |levels, _| levels.apply(merge, &inputs));
         }
-        let (is_deepest, mut passed_bytes) = (self.levels.lock().is_deepest(merge), 0);
+        let is_deepest = self.levels.lock().is_deepest(merge);
         let is_dropped = |item: &InternalValue| {
             if item.is_tombstone() { is_deepest } else { forgets_deletes && item.value == DELETED }
         };
-        let items = all_items(&merge.inputs).filter_ok(|it| !is_dropped(it)).map(|item| {
-            let item = item?;
-            passed_bytes += (item.key.user_key.len() + item.value.len()) as u64;
-            if passed_bytes >= self.headroom.step_bytes() {
-                passed_bytes = 0;
-                self.headroom.check_merge()?;
-            }
-            Ok(item)
-        });
-        self.commit(self.write_run(items)?, |levels, run| levels.apply(merge, run))?;
+        let failure = OnceLock::new();
+        let write_part = |range| {
+            let mut passed_bytes = 0;
+            let items = items(&merge.inputs, range).filter_ok(|it| !is_dropped(it)).map(|item| {
+                let item = item?;
+                passed_bytes += (item.key.user_key.len() + item.value.len()) as u64;
+                if passed_bytes >= self.headroom.step_bytes() {
+                    passed_bytes = 0;
+                    self.headroom.check_merge()?;
+                }
+                Ok(item)
+            });
+            // A part is a little larger if its blocks straddle its ends.
+            self.write_run(items, TABLE_BYTES * 5 / 4).map_err(|error| _ = failure.set(error)).ok()
+        };
+        let lanes = LANES_MAX.min(1 + self.backlog() / BACKLOG_PER_LANE);
+        let unless_failed = |range| failure.get().map_or_else(|| write_part(range), |_| None);
+        let mut new = Unlisted::default();
+        for mut part in map_in_lanes(&merge.parts(TABLE_BYTES), lanes, unless_failed).flatten() {
+            new.run.append(&mut part.run);
+            new.paths.append(&mut part.paths);
+        }
+        failure.into_inner().map_or(Ok(()), Err)?;
+        self.commit(new, |levels, run| levels.apply(merge, run))?;
         // One that stays is deleted at the next opening.
         inputs.iter().for_each(|it| _ = fs::remove_file(table::path(&self.path, it.listing.id)));
         if inputs.iter().any(|table| table.is_clear()) {
@@ -174,13 +200,17 @@ impl Tree {
         Ok(())
     }
 
-    fn write_run(&self, items: impl Iterator<Item = Result<InternalValue>>) -> Result<Unlisted> {
+    fn write_run(
+        &self,
+        items: impl Iterator<Item = Result<InternalValue>>,
+        table_bytes: u64,
+    ) -> Result<Unlisted> {
         let (mut items, mut new) = (items.fuse().peekable(), Unlisted::default());
         while items.peek().is_some() {
             let id = self.next_id.fetch_add(1, Ordering::Relaxed);
             let path = table::path(&self.path, id);
             new.paths.push(path.clone());
-            let listing = write_table((&path, id), &self.keyring, &mut items, TABLE_BYTES)?;
+            let listing = write_table((&path, id), &self.keyring, &mut items, table_bytes)?;
             new.run
                 .push(TableReader::open(&self.path, listing, &self.keyring, &self.cache)?.into());
         }

@@ -33,7 +33,7 @@ fn random_rows(rng: &mut StdRng) -> Rows {
 
 fn check(tree: &Tree, model: &Rows) {
     let runs = tree.runs();
-    let found = all_items(&runs).map(Result::unwrap).filter(|it| !it.is_tombstone());
+    let found = items(&runs, (&[], None)).map(Result::unwrap).filter(|it| !it.is_tombstone());
     let found = found.map(|it| (it.key.user_key.to_vec(), Some(it.value.to_vec())));
     assert!(found.eq(model.clone().into_iter().filter(|(_, row)| row.is_some())));
     for (key, row) in model {
@@ -79,6 +79,22 @@ fn merges_through_several_levels_keep_the_newest_of_each_row() {
     assert!(tree.levels.lock().merged.len() >= 3);
     let files = fs::read_dir(folder.path().join("0/tables")).unwrap().count();
     assert_eq!(files, tree.runs().concat().len());
+}
+
+/// Fences keep only the start of a key, so these leave few places to divide a merge at.
+#[test]
+fn a_merge_in_parts_keeps_keys_that_begin_alike() {
+    let (folder, rng) = (tempfile::tempdir().unwrap(), &mut StdRng::seed_from_u64(2));
+    let (tree, mut model) = (open(folder.path()).unwrap(), Rows::new());
+    for _ in 0..12 {
+        let lengthen = |(key, row): (Vec<u8>, _)| ([&[key[13] % 3; 200][..], &key].concat(), row);
+        let rows = Rows::from_iter(random_rows(rng).into_iter().map(lengthen));
+        tree.add_items(rows.iter().map(|(key, row)| Ok(item(key, row.as_deref())))).unwrap();
+        model.extend(rows);
+    }
+    while tree.merge_some().unwrap() {}
+    assert_eq!(tree.backlog(), 0);
+    check(&tree, &model);
 }
 
 #[test]

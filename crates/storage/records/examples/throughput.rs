@@ -260,11 +260,14 @@ fn load(args: &Args, options: &Options, retention: Retention) -> Result<()> {
     };
     thread::scope(|scope| {
         scope.spawn(|| {
-            let mut counted = Duration::ZERO;
+            let (mut counted, mut ticked) = (Duration::ZERO, Instant::now());
             while !done.load(Relaxed) && flusher.work().and_then(|()| maintainer.work()).is_ok() {
                 let before = std::mem::replace(&mut counted, cpu(ClockId::ThreadCPUTime));
                 flusher_micros.fetch_add((counted - before).as_micros() as u64, Relaxed);
                 thread::sleep(Duration::from_millis(2));
+                if ticked.elapsed() > Duration::from_millis(50) {
+                    maintainer.tick(std::mem::replace(&mut ticked, Instant::now()).elapsed());
+                }
             }
         });
         let written = leader.write("insert", args.keys - args.loaded, |put| args.loaded + put);

@@ -41,7 +41,7 @@ const NOT_READ: [&str; 4] =
     ["testing", "tools/bench", "tools/blindlog/src/health", "tools/blindlog/src/monitor"];
 
 /// A constant with one of these words in its name is part of a format.
-const CONSTANTS: [&str; 4] = ["FORMAT", "VERSION", "LABEL", "MAGIC"];
+const CONSTANTS: [&str; 5] = ["FORMAT", "PROTOCOL", "VERSION", "LABEL", "MAGIC"];
 
 #[test]
 fn encoders_write_the_same_bytes() {

@@ -3,6 +3,7 @@ package main
 import (
 	"flag"
 	"fmt"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -22,6 +23,7 @@ func TestNoClientNoticesAnUpgradeOrARollback(test *testing.T) {
 	}
 	for _, shards := range []int{0, 3} {
 		test.Run(fmt.Sprint(max(shards, 1), " shards"), func(test *testing.T) {
+			test.Setenv("BLINDLOG_BIN", cluster.Binary())
 			options := trial.Options{WAN: true, Roaming: true, Shards: shards, Load: load.Options{Teams: 15, IDs: true}}
 			report, err := trial.Run(options, upgradeAfterARollback)
 			test.Logf("%+v", report)
@@ -44,6 +46,9 @@ func upgradeAfterARollback(t *trial.Trial) {
 	expect(t, true, "No node can go back", "upgrade", "--without", laggard.Name)
 	t.Eventually(func() error { return says(t, true, "protocol version is", "status") })
 	t.Work(t.Keepers())
+	// This release's commands are shut out too.
+	present := cluster.Binary()
+	t.Must(os.Setenv("BLINDLOG_BIN", *next))
 	laggard.Program = *next
 	t.Must(laggard.Stop(syscall.SIGTERM))
 	t.Revive(cluster.Nodes{laggard})
@@ -51,8 +56,8 @@ func upgradeAfterARollback(t *trial.Trial) {
 
 	standby := t.Keepers().Except(t.Leader())[0]
 	t.Must(standby.Stop(syscall.SIGTERM))
-	refusal, err := t.Command("serve", "--node", standby.Name)
-	t.Require(err != nil && strings.Contains(refusal, "has gone on to protocol"), "the earlier release said: %s", refusal)
+	refusal, err := exec.Command(present, "serve", "--node", standby.Name, "--config", t.Config()).CombinedOutput()
+	t.Require(err != nil && strings.Contains(string(refusal), "has gone on to protocol"), "the earlier release said: %s", refusal)
 	t.Revive(cluster.Nodes{standby})
 	t.Must(t.AwaitHealthy())
 	killLeader(t)

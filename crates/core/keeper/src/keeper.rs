@@ -465,8 +465,8 @@ impl Keeper {
             term.set_unopposed(unopposed_for > timeout);
             term.declare_lost(self.lost_acceptors.declared(term.leader()));
             // On a stalled disk, term after term would else add its challenges to the last one's.
-            let may_audit = !self.probe.has_pool_job_from_before(self.term_begun_at);
-            term.poll(holds_on, may_audit, wall_clock, context!(self, now));
+            let may_challenge = !self.probe.has_pool_job_from_before(self.term_begun_at);
+            term.poll(holds_on, may_challenge, wall_clock, context!(self, now));
             self.lost_acceptors.observe(term.leader(), now);
         }
         self.transfer_leadership_if_due(now);

@@ -68,6 +68,8 @@ enum Question {
     Status,
     MoveLeader,
     Load,
+    Erase,
+    Erasures,
 }
 
 impl Connection {
@@ -299,7 +301,22 @@ impl Connection {
                 let alarms = api.alarm(decode(message)?, quota).await;
                 api.gate.check_again(caller, Need::Admission).and(alarms)
             }
-            Question::Load => api.load(decode(message)?, caller, quota).await,
+            Question::Load => {
+                let request: etcd_proto::LoadRequest = decode(message)?;
+                api.administer(request.shard, caller, quota).await?.load(request).await
+            }
+            Question::Erase => {
+                let request: etcd_proto::EraseRequest = decode(message)?;
+                let shard = api.administer(request.shard, caller, quota).await?;
+                shard.execute(|to| records::erase_command(&request, to)).await
+            }
+            Question::Erasures => {
+                let request: etcd_proto::ErasuresRequest = decode(message)?;
+                api.administer(request.shard, caller, quota)
+                    .await?
+                    .list_erasures(request.from)
+                    .await
+            }
             Question::MoveLeader => {
                 api.host.confirm_rights().await.map_err(errors::refused)?;
                 api.gate.check_again(caller, Need::Administration)?;
@@ -346,6 +363,8 @@ impl Method {
             "Cluster/MemberList" => Self::Cluster(Question::MemberList),
             "Maintenance/Alarm" => Self::Cluster(Question::Alarm),
             "Maintenance/Status" => Self::Cluster(Question::Status),
+            "Eraser/Erase" => Self::Cluster(Question::Erase),
+            "Eraser/List" => Self::Cluster(Question::Erasures),
             "Maintenance/MoveLeader" => Self::Cluster(Question::MoveLeader),
             "Loader/Load" => Self::Cluster(Question::Load),
             _ => return Err(errors::unsupported(path)),

@@ -1,8 +1,8 @@
 //! A [`Term`] is this keeper leading under one ballot. [`paxos::Leader`] decides; the term does
 //! what that takes with real bytes. Its uncommitted entries stay in the log when it ends.
 
-mod auditor;
 mod backup;
+mod challenger;
 mod cold_writes;
 mod context;
 mod copy_fetcher;
@@ -43,8 +43,8 @@ use crate::messages::{Appended, Ask, Lead, Position, Write};
 use crate::outbox::Output;
 use crate::settings::Settings;
 use crate::status::{AcceptorStatus, Brake, Offence};
-use auditor::Auditor;
 use backup::Backups;
+use challenger::Challenger;
 pub(crate) use context::Context;
 use copy_fetcher::CopyFetcher;
 use leader_transfer::LeaderTransfer;
@@ -61,7 +61,7 @@ pub(crate) struct Term {
     stage: Stage,
     transfer: Option<LeaderTransfer>,
     replicator: Replicator,
-    auditor: Auditor,
+    challenger: Challenger,
     releases: Releases,
     value_rebuilder: ValueRebuilder,
     /// None during recovery.
@@ -118,7 +118,7 @@ impl Term {
             },
             transfer: None,
             replicator: Replicator::new(settings.quorums),
-            auditor: Auditor::new(settings.quorums),
+            challenger: Challenger::new(settings.quorums),
             releases: Releases::default(),
             value_rebuilder: ValueRebuilder::default(),
             backups: None,
@@ -200,10 +200,10 @@ impl Term {
     pub fn handle_reply(&mut self, from: AcceptorId, reply: Reply, cx: &mut Context) {
         match reply {
             Reply::Fetched(session, fetched) if !self.is_recovering() => {
-                self.auditor.handle_fetched(from, session, fetched, &self.leader, cx);
+                self.challenger.handle_fetched(from, session, fetched, &self.leader, cx);
             }
             Reply::Fragments(session, fragments) => {
-                if !self.auditor.handle_fragments(from, session, &fragments, cx) {
+                if !self.challenger.handle_fragments(from, session, &fragments, cx) {
                     self.value_rebuilder.handle_fragments(from, fragments, cx);
                 }
             }
@@ -222,7 +222,7 @@ impl Term {
     pub fn reconfigure(&mut self, next: Membership, now: Duration) {
         for id in self.leader.membership().positions_changed(&next).iter() {
             self.replicator.forget(id);
-            self.auditor.forget(id);
+            self.challenger.forget(id);
             self.value_rebuilder.forget(id);
         }
         self.leader.reconfigure(next, now);
@@ -308,7 +308,7 @@ impl Term {
     pub fn poll(
         &mut self,
         holds_on: bool,
-        may_audit: bool,
+        may_challenge: bool,
         wall_clock: SystemTime,
         cx: &mut Context,
     ) {
@@ -323,8 +323,8 @@ impl Term {
         let mut new_shares = NewShares::None;
         if let Some(backups) = &mut self.backups {
             self.leader.trim(cx.log.committed().start(), cx.now);
-            if may_audit {
-                self.auditor.poll(&mut self.leader, cx);
+            if may_challenge {
+                self.challenger.poll(&mut self.leader, cx);
             }
             self.value_rebuilder.poll(&mut self.leader, cx);
             if self.transfer.is_some() {
@@ -412,14 +412,14 @@ impl Term {
             (TermResult::Replicator(finished), _) => {
                 self.replicator.finish(finished, &mut self.leader, cx)
             }
-            (TermResult::Audited(member, finding), _) => {
+            (TermResult::Challenged(member, finding), _) => {
                 if let Some(id) = self.leader.membership().position_of(member) {
-                    self.auditor.finish(id, finding, cx);
+                    self.challenger.finish(id, finding, cx);
                 }
             }
             (TermResult::Challenge(member, pick, expected), _) => {
                 if let Some(id) = self.leader.membership().position_of(member) {
-                    self.auditor.finish_choosing(id, pick, expected, cx);
+                    self.challenger.finish_choosing(id, pick, expected, cx);
                 }
             }
             (TermResult::Values(result), _) => {

@@ -1,14 +1,16 @@
 //! The course of every run: a storm, and then demands that only a live cluster can meet.
 
 #[cfg(test)]
-mod audits;
-#[cfg(test)]
 mod backups;
 mod cancelling;
+#[cfg(test)]
+mod challenges;
 mod conversation;
 mod crashes;
 #[cfg(test)]
 mod fitness_scripts;
+#[cfg(test)]
+mod flow;
 #[cfg(test)]
 mod full_disks;
 #[cfg(test)]

@@ -93,6 +93,11 @@ impl Authority {
         lifetime: Duration,
     ) -> Result<(CertificateDer<'static>, KeyPair)> {
         let mut params = profile::of(cluster, holder)?;
+        // etcd's proxy refuses a client's certificate that has a common name. Other authorities want one.
+        if cluster.node(holder).is_none() {
+            params.distinguished_name.remove(rcgen::DnType::CommonName);
+            params.distinguished_name.push(rcgen::DnType::OrganizationalUnitName, holder);
+        }
         params.use_authority_key_identifier_extension = true;
         make_valid(&mut params, lifetime.min(AUTHORITY_LIFETIME));
         let key = profile::new_key()?;

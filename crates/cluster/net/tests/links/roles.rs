@@ -145,6 +145,7 @@ fn keepers_may_share_a_name_and_an_acceptor_has_none_that_a_client_could_check()
         let hosts = names.iter().map(|it| it.to_string()).filter(|it| !it.starts_with("URI"));
         (parsed.subject().to_string(), Vec::from_iter(hosts))
     };
+    assert_eq!(names("client"), ("OU=client".into(), vec![]));
     assert_eq!(names("acceptor-3"), ("CN=acceptor-3 (no host)".into(), vec![]));
     let (_, hosts) = names("keeper-a1");
     assert!(hosts.contains(&"DNSName(lb.test)".into()), "{hosts:?}");

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
+use http::header::{CONNECTION, HeaderValue};
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::{Frame, Incoming};
@@ -57,6 +58,11 @@ async fn respond(
     request: http::Request<Incoming>,
 ) -> Result<http::Response<UnsyncBoxBody<Bytes, Infallible>>, Infallible> {
     let (head, body) = request.into_parts();
-    let answer = gateway.answer(head, body.into_data_stream()).await;
+    let mut body = body.into_data_stream().fuse();
+    let mut answer = gateway.answer(head, &mut body).await;
+    // The library will close the connection, and would not say so.
+    if !body.is_done() {
+        answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    }
     Ok(answer.map(|body| StreamBody::new(body.map(Frame::data).map(Ok)).boxed_unsync()))
 }

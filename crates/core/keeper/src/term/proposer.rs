@@ -324,8 +324,7 @@ impl Proposer {
             return Awaited::Space;
         }
         // A narrow window gets one run at a time. A second would make a slot of the few bytes left.
-        let next_bytes = self.queue.bytes().min(tuning.batch_bytes_max);
-        let has_credit = credit_bytes > self.runs.bytes() + next_bytes;
+        let has_credit = credit_bytes > self.runs.bytes() + tuning.batch_bytes_max;
         if !self.runs.is_empty() && !has_credit || slots_free <= self.runs.len() {
             return Awaited::Executor;
         }

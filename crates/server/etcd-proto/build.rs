@@ -2,7 +2,8 @@
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");
-    let descriptors = protox::compile(["etcd.proto", "erase.proto", "load.proto"], ["proto"])?;
+    let descriptors =
+        protox::compile(["etcd.proto", "audit.proto", "erase.proto", "load.proto"], ["proto"])?;
     // As etcd's gateway reads and writes it.
     pbjson_build::Builder::new()
         .register_file_descriptor(descriptors.file[0].clone())

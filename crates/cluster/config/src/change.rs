@@ -66,6 +66,18 @@ impl Change<'_> {
             });
             found.push(format!("History beyond {new} is discarded for good; it could take {old}."));
         }
+        if new.audit_age < old.audit_age {
+            let age = format_duration(new.audit_age);
+            found.push(format!("The audit trail older than {age} is discarded for good."));
+        }
+        match (old.audit_bytes, new.audit_bytes) {
+            (old, Some(new)) if old.is_none_or(|old| new < old) => found
+                .push(format!("The audit trail beyond {} is discarded for good.", ByteSize(new))),
+            (Some(_), None) => {
+                found.push("The audit trail beyond its default size is discarded for good.".into())
+            }
+            _ => {}
+        }
         let mut limits = BTreeMap::<_, Vec<_>>::new();
         for node in self.new.nodes() {
             // One that is added is held against what the old file would have given it.

@@ -100,6 +100,12 @@ pub struct Tuning {
     /// How long a revision stays readable after the next one is written, at most.
     #[serde(deserialize_with = "units::duration")]
     pub history_age: Duration,
+    /// How much of the audit trail a shard keeps, at most. Unless given, a quarter of the live bytes,
+    /// and at least an eighth of `log_bytes_floor` if that is under a sixteenth of the quota.
+    #[serde(deserialize_with = "units::some_size")]
+    pub audit_bytes: Option<u64>,
+    #[serde(deserialize_with = "units::duration")]
+    pub audit_age: Duration,
     /// A keeper's memory for what was saved last, for records that are read often, and for its
     /// index. All its shards share it.
     #[serde(deserialize_with = "units::size")]
@@ -168,6 +174,9 @@ impl Default for Tuning {
             log_to_live_ratio: 2.0,
             history_bytes: None,
             history_age: Duration::from_hours(7 * 24),
+            audit_bytes: None,
+            // Six years.
+            audit_age: Duration::from_hours(6 * 8766),
             cache_bytes: 1024 * MIB as u64,
             scrub_bytes_per_second: None,
             scrub_time: Duration::from_hours(24),

@@ -12,8 +12,10 @@ use reactors::Place;
 use records::Request::{Compact, DeleteRange, Put, Range, Txn};
 use tokio::time::{Instant, sleep};
 use tonic::{Code, Status};
+use trail::{Action, Keys, Touch};
 
 use crate::answer::Answer;
+use crate::audit::{self, User};
 use crate::cork::Progress;
 use crate::grpc::{self, Incoming, MESSAGE_BYTES_MAX, Responder, decode};
 use crate::inflow::Inflow;
@@ -42,6 +44,7 @@ pub struct Connection {
     pub api: Arc<Api>,
     pub place: Place,
     pub caller: Caller,
+    pub book: Arc<trail::Book>,
     pub quota: ConnectionQuota,
     pub tables: Arc<Tables>,
     pub keepalive: Keepalive,
@@ -62,6 +65,8 @@ enum Method {
     Cluster(Question),
 }
 
+/// The audit trail has these names.
+#[derive(Debug)]
 enum Question {
     MemberList,
     Alarm,
@@ -70,6 +75,8 @@ enum Question {
     Load,
     Erase,
     Erasures,
+    Flush,
+    Search,
 }
 
 impl Connection {
@@ -85,6 +92,7 @@ impl Connection {
         let quota = ConnectionQuota::new(&api.quota, client);
         Arc::new(Self {
             tables: Tables::new(api.quota.tables.room(client), quota.calls.clone()),
+            book: api.host.book_of(&caller.proof.cert),
             quota,
             api,
             place,
@@ -191,7 +199,7 @@ impl Connection {
         let metadata = Metadata::of(call.headers());
         let more_bytes = if is_txn { api.txn_limits().bytes } else { 0 };
         let bytes_max = MESSAGE_BYTES_MAX + more_bytes.saturating_sub(records::WRITE_BYTES_MAX);
-        let (message, _memory) = self.receive(call.into_body(), bytes_max).await?;
+        let (message, _memory) = self.receive(call, bytes_max).await?;
         let is_long = message.len() > MESSAGE_BYTES_MAX;
         let count = match is_long.then(|| message.clone()) {
             Some(txn) => Box::pin(off_thread(move || operations::count(&txn))).await,
@@ -215,22 +223,40 @@ impl Connection {
             }
             Method::Kv(decode) => self.kv(decode, message, &metadata, meter).await,
             // Boxed, so that every other call's task need not have room for it.
-            Method::Cluster(question) => Box::pin(self.describe(question, message)).await,
+            Method::Cluster(question) => {
+                Box::pin(self.describe(question, message, &metadata.user)).await
+            }
         }
     }
 
     /// A call's one message, and the room that it takes.
-    pub async fn receive(
+    pub fn receive(
+        &self,
+        call: http::Request<RecvStream>,
+        bytes_max: usize,
+    ) -> impl Future<Output = Result<(Bytes, impl Sized), Status>> {
+        let stranger = || {
+            let method = call.uri().path().rsplit('/').next().unwrap_or_default();
+            Box::new((method.to_owned(), User::of(call.headers())))
+        };
+        let stranger = (!self.api.gate.admits(&self.caller)).then(stranger);
+        self.receive_body(call.into_body(), bytes_max, stranger)
+    }
+
+    /// A caller that may not be admitted comes with the method and the user, for the audit trail.
+    async fn receive_body(
         &self,
         body: RecvStream,
         bytes_max: usize,
+        stranger: Option<Box<(String, User)>>,
     ) -> Result<(Bytes, impl Sized), Status> {
         let Self { api, caller, quota, .. } = self;
         let mut stream = Inflow::new(body);
         // Before a revoked client can take up memory.
-        if !api.gate.admits(caller) {
+        if let Some(stranger) = stranger {
             let _unread = quota.unread(CALL_WINDOW_BYTES)?;
-            stream.gather_during(api.gate.check(caller, Need::Admission)).await?;
+            let checked = stream.gather_during(api.gate.check(caller, Need::Admission)).await;
+            self.audit_denial(&stranger.0, &stranger.1, checked)?;
         }
         let arrival = std::pin::pin!(async {
             let mut incoming = Incoming::begin(stream, bytes_max, &self.receiving).await?;
@@ -262,16 +288,19 @@ impl Connection {
     ) -> Result<Answer, Status> {
         let Self { api, caller, quota, .. } = self;
         let request = decode(message.clone())?;
-        let permit = api.gate.check(caller, Need::Request(&request)).await?;
+        let (method, mut entry) = self.audit_kv(&request, &metadata.user);
+        let permit = api.gate.check(caller, Need::Request(&request)).await;
+        let permit = audit::unless_failed(permit, &mut entry)?;
         let (is_read, client) =
             (request.is_read_only(), (caller.proof.cert.bearer.name(), quota.client));
         let id = if is_read { Ok(None) } else { metadata.request_id(client, &request, &message) };
-        let id = id.map_err(errors::rejected)?;
+        let id = audit::unless_failed(id.map_err(errors::rejected), &mut entry)?;
         // Kept as it came: decoded, a nested transaction is thirty times the size.
         let read = is_read.then_some(message);
         let terms = Terms { deadline: metadata.deadline, id: id.as_ref(), shard: metadata.shard };
         let mut answer = api.kv(request, permit, quota, terms, meter).await;
         let Some(read) = read else {
+            entry.end(audit::ending_of_kv(method, &answer));
             // With an id, a library may send it again as often as it likes.
             return if id.is_some() {
                 answer
@@ -284,12 +313,54 @@ impl Connection {
             answer = Box::pin(api.kv(decode(read.clone())?, permit, quota, terms, meter)).await;
         }
         if api.gate.is_outdated(permit) {
-            api.gate.check_again(caller, Need::Request(&decode(read)?))?;
+            audit::unless_failed(
+                api.gate.check_again(caller, Need::Request(&decode(read)?)),
+                &mut entry,
+            )?;
         }
+        entry.end(audit::ending_of_kv(method, &answer));
         answer
     }
 
-    async fn describe(&self, question: Question, message: Bytes) -> Result<Answer, Status> {
+    /// What tools ask over and over, and shows no key, is recorded only if it is denied.
+    async fn describe(
+        &self,
+        question: Question,
+        message: Bytes,
+        user: &User,
+    ) -> Result<Answer, Status> {
+        use etcd_proto::load_request::Step;
+        let method = format!("{question:?}");
+        let audit = |keys: Option<Keys>| {
+            self.audit(&method, user, keys.map(|it| Touch::new(Action::Administer, it)))
+        };
+        let entry = match question {
+            Question::Erase => {
+                let request: etcd_proto::EraseRequest = decode(message.clone())?;
+                Some(audit(Some(Keys::under(&request.prefix))))
+            }
+            Question::MoveLeader => Some(audit(None)),
+            Question::Load => match decode::<etcd_proto::LoadRequest>(message.clone())?.step {
+                Some(Step::Begin(_) | Step::Finish(_)) => Some(audit(None)),
+                Some(Step::Read(range)) => {
+                    Some(audit(Some(Keys::of(&range.key, &range.range_end))))
+                }
+                _ => None,
+            },
+            _ => None,
+        };
+        let answer = self.answer_question(question, message, user).await;
+        let Some(mut entry) = entry else { return self.audit_denial(&method, user, answer) };
+        entry.end(audit::ending(&answer));
+        answer
+    }
+
+    async fn answer_question(
+        &self,
+        question: Question,
+        message: Bytes,
+        user: &User,
+    ) -> Result<Answer, Status> {
         let Self { api, caller, quota, .. } = self;
         match question {
             Question::MemberList => {
@@ -310,6 +381,8 @@ impl Connection {
                 let shard = api.administer(request.shard, caller, quota).await?;
                 shard.execute(|to| records::erase_command(&request, to)).await
             }
+            Question::Flush => self.flush_trail().await,
+            Question::Search => self.search_trail(decode(message)?, user).await,
             Question::Erasures => {
                 let request: etcd_proto::ErasuresRequest = decode(message)?;
                 api.administer(request.shard, caller, quota)
@@ -333,6 +406,7 @@ impl Connection {
 }
 
 fn check_metadata(call: &http::Request<RecvStream>) -> Result<(), Status> {
+    User::check(call.headers())?;
     let (bytes, fields) = (header_bytes(call), call.headers().len());
     if bytes <= METADATA_BYTES_MAX && fields <= METADATA_FIELDS_MAX {
         return Ok(());
@@ -366,6 +440,8 @@ impl Method {
             "Eraser/Erase" => Self::Cluster(Question::Erase),
             "Eraser/List" => Self::Cluster(Question::Erasures),
             "Maintenance/MoveLeader" => Self::Cluster(Question::MoveLeader),
+            "Trail/Flush" => Self::Cluster(Question::Flush),
+            "Trail/Search" => Self::Cluster(Question::Search),
             "Loader/Load" => Self::Cluster(Question::Load),
             _ => return Err(errors::unsupported(path)),
         })

@@ -9,6 +9,7 @@ mod administration;
 mod admission;
 mod answer;
 mod arrivals;
+mod audit;
 mod backlog;
 mod calls;
 mod closing;
@@ -75,6 +76,7 @@ struct Api {
     /// A thread for requests that take long even to decode and check.
     large_calls: Place,
     tails: watch::Tails,
+    flushes: audit::Flushes,
     closing: closing::Closing,
     /// Whether the room for connections is running short.
     is_crowded: AtomicBool,
@@ -101,6 +103,7 @@ pub async fn serve(
         gate,
         readers: Readers::default(),
         large_calls: Reactors::start("large-calls", 1, || ())?.next_place(),
+        flushes: audit::Flushes::default(),
         closing: closing::Closing::default(),
         is_crowded: AtomicBool::new(false),
     });
@@ -114,6 +117,7 @@ pub async fn serve(
     let reactors = Reactors::start("clients", threads, gather)?;
     api.clone().answer_other_keepers(reactors.clone());
     let mut port = Arrivals::open(api.clone()).await?;
+    let scribe = audit::Scribe::start(api.host.clone(), api.flushes.clone());
     let mut connections = JoinSet::new();
     let mut stop = std::pin::pin!(stop);
     let asked_at = loop {
@@ -136,6 +140,7 @@ pub async fn serve(
         () = all_answered => {}
         () = api.closing.run(asked_at) => {}
     }
+    scribe.stop().await;
     Ok(())
 }
 

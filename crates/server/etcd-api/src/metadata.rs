@@ -7,6 +7,7 @@ use store::ClientId;
 use tokio::time::Instant;
 use tonic::Status;
 
+use crate::audit::User;
 use crate::grpc;
 use crate::watch::Library;
 
@@ -16,6 +17,7 @@ const SHARD: &str = "blindlog-shard";
 pub struct Metadata {
     pub shard: NamedShard,
     pub library: Library,
+    pub user: User,
     pub deadline: Option<Instant>,
     /// An error if the call has several that differ.
     id: Result<Option<HeaderValue>, Rejection>,
@@ -63,7 +65,13 @@ impl Metadata {
         let id =
             if ids.all(|id| Some(id) == first) { Ok(first) } else { Err(Rejection::InvalidId) };
         let (library, deadline) = (Library::of(headers), grpc::deadline(headers));
-        Self { shard: NamedShard::of(headers), library, deadline, id: id.map(|id| id.cloned()) }
+        Self {
+            shard: NamedShard::of(headers),
+            user: User::of(headers),
+            library,
+            deadline,
+            id: id.map(|id| id.cloned()),
+        }
     }
 
     /// For a write. `message` is `request` as it came.

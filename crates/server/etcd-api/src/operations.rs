@@ -35,7 +35,7 @@ fn try_count(txn: &[u8]) -> Option<usize> {
 }
 
 /// A field's number, and its body if it has a length.
-fn take_field<'a>(rest: &mut &'a [u8]) -> Option<(u32, &'a [u8])> {
+pub fn take_field<'a>(rest: &mut &'a [u8]) -> Option<(u32, &'a [u8])> {
     let (number, kind) = decode_key(rest).ok()?;
     if kind != WireType::LengthDelimited {
         skip_field(kind, number, rest, DecodeContext::default()).ok()?;

@@ -17,8 +17,10 @@ use paxos::ShardId;
 use records::{Chunk, Rejection, Request};
 use store::Reader;
 use tonic::Status;
+use trail::{Action, Ending, Keys, Touch};
 
 use crate::answer::{CHUNK, LONG_READ, Outcome, ReadGuard, sorted_out};
+use crate::audit::{User, unless_failed};
 use crate::connection::Connection;
 use crate::grpc::{self, Outgoing, Responder, decode};
 use crate::metadata::{NamedShard, Terms};
@@ -81,13 +83,15 @@ impl Connection {
     ) -> Result<Option<()>, Status> {
         let Self { api, caller, quota, .. } = self;
         let terms = Terms { deadline: None, id: None, shard: NamedShard::of(call.headers()) };
-        let (message, _memory) =
-            self.receive(call.into_body(), crate::grpc::MESSAGE_BYTES_MAX).await?;
+        let user = User::of(call.headers());
+        let (message, _memory) = self.receive(call, crate::grpc::MESSAGE_BYTES_MAX).await?;
         let range: RangeRequest = decode(message)?;
         let request = Request::Range(range.clone());
         let need = Need::Request(&request);
-        let permit = api.gate.check(caller, need).await?;
-        check(&request, &range)?;
+        let touch = Touch::new(Action::Read, Keys::of(&range.key, &range.range_end));
+        let mut entry = self.audit("RangeStream", &user, [touch]);
+        let permit = unless_failed(api.gate.check(caller, need).await, &mut entry)?;
+        unless_failed(check(&request, &range), &mut entry)?;
         let may_stall = || self.sending.is_recent() || !quota.chunks.is_wanted();
 
         let mut stream =
@@ -102,11 +106,13 @@ impl Connection {
             stream.next().await
         };
         let mut response = tokio::select! {
-            first = first => first?,
+            first = first => unless_failed(first, &mut entry)?,
             () = outgoing.abandoned() => return Ok(None),
         };
         loop {
-            api.gate.check_again(caller, need)?;
+            unless_failed(api.gate.check_again(caller, need), &mut entry)?;
+            // At the first chunk, since the rest may take hours.
+            entry.end(Ending::of(trail::Outcome::Ok));
             let Response(encoded, last) = response;
             if let Some(shard) = last {
                 return Ok(outgoing

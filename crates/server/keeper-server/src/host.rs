@@ -42,6 +42,7 @@ struct Shared {
     account: store::Account,
     shards: RwLock<BTreeMap<ShardId, Handle>>,
     forwarder: Forwarder,
+    recorder: trail::Recorder,
     confirmations: Confirmations,
     probes: Confirmations,
     /// The last in each shard that no keeper here has seen, and when.
@@ -93,6 +94,7 @@ pub async fn prepare<M: StateMachine>(
         account: account.clone(),
         shards: RwLock::default(),
         forwarder: Forwarder::new(&identity),
+        recorder: trail::Recorder::default(),
         confirmations: Confirmations::default(),
         probes: Confirmations::default(),
         refusals: Mutex::default(),
@@ -303,6 +305,16 @@ impl Host {
 
     pub fn reaches_another_keeper(&self) -> bool {
         !self.0.forwarder.steady_keepers().is_empty()
+    }
+
+    /// It holds administrators' changes. The embedder may add to those, and must store them.
+    pub fn recorder(&self) -> &trail::Recorder {
+        &self.0.recorder
+    }
+
+    pub fn book_of(&self, cert: &net::CertIdentity) -> Arc<trail::Book> {
+        self.recorder()
+            .book(trail::Who { client: cert.bearer.name().to_owned(), key_id: cert.key.0 })
     }
 
     pub fn identity(&self) -> &Identity {

@@ -45,6 +45,12 @@ pub static DROPPED_LOG_LINES: LazyLock<IntCounter> = LazyLock::new(|| {
     register_int_counter!("blindlog_dropped_log_lines_total", help).expect(UNIQUE)
 });
 
+pub static UNRECORDED_CALLS: LazyLock<IntCounter> = LazyLock::new(|| {
+    let help =
+        "Calls that the audit trail only counts, because the log took none of it for too long.";
+    register_int_counter!("blindlog_unrecorded_calls_total", help).expect(UNIQUE)
+});
+
 pub static COMPACTED_BYTES: LazyLock<IntCounter> = LazyLock::new(|| {
     let help = "Live values or fragments that this node has copied in order to free their files.";
     register_int_counter!("blindlog_compacted_bytes_total", help).expect(UNIQUE)

@@ -87,6 +87,7 @@ pub struct Records {
     pace: Pace,
     upcoming: Upcoming,
     ids: Ids,
+    trail: trail::Ledger,
     has_branches: bool,
     shard_key: Option<ShardKey>,
 }
@@ -106,6 +107,7 @@ impl Records {
             pace: Pace::default(),
             upcoming: Upcoming::default(),
             ids,
+            trail: trail::Ledger::default(),
             has_branches: true,
             shard_key: None,
         }
@@ -119,6 +121,10 @@ impl Records {
     /// Stores the key with the first record, where [`shard_key()`] finds it.
     pub fn with_shard_key(self, shard_key: Option<ShardKey>) -> Self {
         Self { shard_key, ..self }
+    }
+
+    pub fn with_trail(self, trail: trail::Ledger) -> Self {
+        Self { trail, ..self }
     }
 
     pub fn with_id_limits(self, limits: IdLimits) -> Self {
@@ -167,6 +173,10 @@ impl Records {
         }
         if command.first() == Some(&backup_note::BACKUP) {
             return backup_note::execute(command, tx);
+        }
+        if command.first() == Some(&trail::APPEND) {
+            let reply = self.trail.append(&command, tx)?.then(|| rejection::accept(&()));
+            return Ok(reply.ok_or(Rejection::Malformed)?);
         }
         if command.first() == Some(&erasure::ERASE) {
             return erasure::execute(command, tx);
@@ -258,6 +268,7 @@ impl StateMachine for Records {
     fn housekeep(&self, tx: &mut Transaction) -> Result<(), store::Error> {
         self.delete_in_background(tx).map_err(Failure::into_fault)?;
         self.ids.housekeep(tx)?;
+        self.trail.housekeep(tx)?;
         let retention = (self.retention)().at(tx.live_bytes());
         *self.history_age.lock() = retention.age;
         let date_seconds = clock::Clock::tick(tx, retention.age)?;

@@ -13,8 +13,8 @@ use std::process::ExitCode;
 use clap::{CommandFactory, Parser};
 
 use crate::commands::{
-    apply, backup, cert, declare_lost, dev, disk_key, erase, fetch, import, init, inspect, plan,
-    rebalance, recover, redeal, replace, restore, serve, site_key, status, upgrade,
+    apply, audit, backup, cert, declare_lost, dev, disk_key, erase, fetch, import, init, inspect,
+    plan, rebalance, recover, redeal, replace, restore, serve, site_key, status, upgrade,
 };
 use crate::process::logging::Log;
 use crate::process::{allow_many_open_files, run_on};
@@ -65,6 +65,8 @@ enum Command {
     Restore(restore::Args),
     /// Remove the records under a prefix and their history for good, and see them leave every disk
     Erase(erase::Args),
+    /// Print who read, wrote, watched, administered or was refused which keys, and when
+    Audit(audit::Args),
     /// Salvage a lost cluster's records into a new one, from three or more acceptors' folders
     Recover(recover::Args),
     /// Fill an empty cluster from a running etcd or an earlier blindlog, with its revisions
@@ -110,6 +112,7 @@ fn main() -> ExitCode {
         Command::DeclareLost(args) => run_on(1, declare_lost::run(args)),
         Command::Backup(args) => run_on(8, backup::run(args)),
         Command::Restore(args) => run_on(8, restore::run(args)),
+        Command::Audit(args) => run_on(2, audit::run(args)),
         Command::Erase(args) => run_on(1, erase::run(args)),
         Command::Recover(args) => recover::run(args),
         Command::Import(args) => run_on(4, import::run(args)),

@@ -114,6 +114,16 @@ impl Endpoints {
         }
     }
 
+    pub async fn call_once<T>(
+        &self,
+        call: impl AsyncFnOnce(Channel) -> Result<T, Status>,
+    ) -> Result<T> {
+        let Member { address, channel, .. } = self.next_member();
+        Ok(call(channel.clone())
+            .await
+            .map_err(|status| Failed { address: address.clone(), status })?)
+    }
+
     fn next_member(&self) -> &Member {
         let now = Instant::now();
         let sound =

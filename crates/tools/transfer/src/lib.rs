@@ -14,6 +14,7 @@ mod load;
 mod rows;
 mod source;
 mod target;
+mod trail;
 mod writes;
 
 pub use endpoints::Tls;

@@ -14,8 +14,14 @@ use crate::layout::Layout;
 use crate::spelling::{Spelling, is_odd_address};
 
 /// A bare number below this has lost its unit. These are sizes of disks and of memory.
-const ROOMS: [&str; 5] =
-    ["quota_bytes", "history_bytes", "reserve_bytes", "log_bytes_floor", "cache_bytes"];
+const ROOMS: [&str; 6] = [
+    "quota_bytes",
+    "history_bytes",
+    "audit_bytes",
+    "reserve_bytes",
+    "log_bytes_floor",
+    "cache_bytes",
+];
 const BARE_ROOM_MIN: u64 = MIB;
 const BARE_SIZE_MIN: u64 = 4 * KIB;
 /// Whatever the unit: not one record would fit.
@@ -26,11 +32,12 @@ const fn millis(from: u64, to: u64) -> RangeInclusive<Duration> {
 }
 
 /// Wide enough for any network, and too narrow for a default's number with another unit.
-const TIMES: [(&str, RangeInclusive<Duration>); 7] = [
+const TIMES: [(&str, RangeInclusive<Duration>); 8] = [
     ("election_timeout", millis(10, 300_000)),
     ("request_timeout", millis(100, 3_600_000)),
     ("batch_interval", millis(0, 1000)),
     ("history_age", Duration::from_secs(1)..=Duration::MAX),
+    ("audit_age", Duration::from_secs(1)..=Duration::MAX),
     ("repair_time", Duration::from_mins(1)..=Duration::MAX),
     ("redeal_time", Duration::from_mins(1)..=Duration::MAX),
     ("scrub_time", Duration::from_mins(1)..=Duration::MAX),
@@ -103,7 +110,7 @@ fn time_problem(key: &str, written: &str) -> Option<String> {
     let time = humantime::parse_duration(written).ok()?;
     let has = |unit| written.split(|it: char| !it.is_alphabetic()).any(|it| it == unit);
     let [read, least, most] = [time, *range.start(), *range.end()].map(format_duration);
-    if key == "history_age" && has("m") && !has("h") && !has("s") {
+    if key.ends_with("_age") && has("m") && !has("h") && !has("s") {
         Some(r#""m" could be minutes or months; write "min" or "months""#.into())
     } else if time < *range.start() {
         Some(format!("that is only {read}; check the unit, and write at least {least}"))

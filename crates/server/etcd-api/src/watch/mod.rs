@@ -38,8 +38,10 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{self, AbortHandle, JoinError, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until};
 use tonic::{Code, Status};
+use trail::{Action, Keys, Outcome, Touch};
 
 use crate::answer::SHORT_READ;
+use crate::audit::User;
 use crate::connection::Connection;
 use crate::errors;
 use crate::grpc::{self, Outgoing, Requests, Responder};
@@ -78,6 +80,7 @@ struct Call {
     /// Whether the client wants to be told that there is no leader.
     requires_leader: bool,
     library: Library,
+    user: User,
     /// If the call names one, its watches concern only that shard's keys.
     shard: Option<ShardId>,
     outbox: mpsc::Sender<Letter>,
@@ -154,10 +157,12 @@ pub async fn serve(
     let Connection { api, caller, quota, .. } = &*connection;
     let requires_leader = request.headers().get("hasleader").is_some_and(|value| value == "true");
     let library = Library::of(request.headers());
+    let user = User::of(request.headers());
     let reads_status = Fault::reads_status(&request);
     let shard = NamedShard::of(request.headers());
     let mut stream = Inflow::new(request.into_body());
-    match stream.gather_during(api.gate.check(caller, Need::Admission)).await {
+    let checked = stream.gather_during(api.gate.check(caller, Need::Admission)).await;
+    match connection.audit_denial("Watch", &user, checked) {
         Ok(_) => {}
         Err(status) if status.code() == Code::PermissionDenied => return grpc::fail(to, status),
         Err(_) => return grpc::fail(to, unavailable(requires_leader)),
@@ -183,6 +188,7 @@ pub async fn serve(
         connection: connection.clone(),
         requires_leader,
         library,
+        user,
         shard,
         outbox,
         page_bytes: Pool::new(CALL_PAGE_BYTES).room(quota.client),
@@ -348,6 +354,12 @@ impl Watches {
             Err(status) if status.code() == Code::PermissionDenied => Err(PERMISSION_DENIED),
             Err(_) => return Err(call.unavailable()),
         };
+        let outcome = match admitted {
+            Ok(_) => Outcome::Ok,
+            Err(PERMISSION_DENIED) => Outcome::Denied,
+            Err(_) => Outcome::Failed,
+        };
+        call.audit("Watch", &watch, outcome);
         let (shard, room) = match admitted {
             Ok(admitted) => admitted,
             Err(reason) => return call.tell_last(ShardId(0), refusal(reason)).await.map(|()| None),
@@ -513,6 +525,12 @@ impl Watches {
 impl Call {
     fn source(&self, shard: ShardId) -> Source<'_> {
         Source { api: &self.connection.api, shard, client: self.connection.quota.client }
+    }
+
+    fn audit(&self, method: &str, watch: &WatchCreateRequest, outcome: Outcome) {
+        let touch = Touch::new(Action::Watch, Keys::of(&watch.key, &watch.range_end));
+        let ending = trail::Ending { revision: watch.start_revision, ..trail::Ending::of(outcome) };
+        self.connection.audit(method, &self.user, [touch]).end(ending);
     }
 
     /// Rights can be taken away, so they are checked again for each page.

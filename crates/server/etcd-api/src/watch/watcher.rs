@@ -24,6 +24,8 @@ const GOAL_PAUSE: Duration = Duration::from_millis(2);
 /// A shard that gives no answer for this long is not just changing its leader.
 pub const OUTAGE: Duration = Duration::from_secs(3);
 pub const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// A watch may last for months, so the audit trail is told this often that it still gets events.
+const AUDIT_INTERVAL: Duration = Duration::from_secs(60);
 /// A response is cut into fragments of about this size, for a watch that asks for that.
 const FRAGMENT_BYTES: usize = 2 << 20;
 
@@ -46,6 +48,7 @@ pub struct Watcher {
     /// Progress is to be reported on reaching this revision.
     progress_goal: Option<i64>,
     spoke_at: Instant,
+    audited_at: Instant,
     /// See [`records::watch::page`].
     nears_erasure: bool,
     /// Ends once it has been sent.
@@ -70,6 +73,7 @@ impl Watcher {
             progress_requests,
             progress_goal: None,
             spoke_at: Instant::now(),
+            audited_at: Instant::now(),
             nears_erasure: false,
             last_page: None,
             meter: meters::Watch::begin(shard.0),
@@ -223,6 +227,10 @@ impl Watcher {
                 return self.call.check_rights(&self.watch).map(|()| Some(response.rest));
             }
             response.rest.watch_id = self.watch.watch_id;
+            if self.audited_at.elapsed() >= AUDIT_INTERVAL {
+                self.call.audit("WatchGoesOn", &self.watch, trail::Outcome::Ok);
+                self.audited_at = Instant::now();
+            }
             self.meter.sent(response.event_count());
             let fragment_bytes = if self.watch.fragment { FRAGMENT_BYTES } else { usize::MAX };
             let responses = response.into_responses(fragment_bytes);

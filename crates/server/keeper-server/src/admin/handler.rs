@@ -11,6 +11,7 @@ use net::{CertIdentity, Sighting};
 use paxos::ShardId;
 use serde_json::{Value, json};
 use tokio::time::timeout;
+use trail::{Call, Ending, Outcome};
 
 use super::{Error, Issued, Request, Voucher};
 use crate::host::{CONFIGURATION_SHARD, Host};
@@ -25,8 +26,33 @@ const SUBJECT_BYTES_MAX: usize = 1024;
 
 pub(crate) async fn answer(host: Host, caller: CertIdentity, request: Value) -> Value {
     host.identity().note_sighting(&caller);
+    let (book, request) = (host.book_of(&caller), serde_json::from_value(request));
+    let method = match &request {
+        Ok(Request::Propose(_)) => "Configure",
+        Ok(Request::RecordIssued(_)) => "IssueCertificates",
+        Ok(Request::DeclareLost { .. }) => "DeclareLost",
+        _ => return carry_out(host, caller, request).await,
+    };
+    let mut entry = book.begin(&Call { method, ..Call::default() });
+    let answer = carry_out(host.clone(), caller.clone(), request).await;
+    let outcome = match answer.get("Ok") {
+        Some(_) => Outcome::Ok,
+        None if check_rights(&host, &caller).is_err() => Outcome::Denied,
+        None if answer["Err"].get("Unavailable").is_some() => Outcome::Unknown,
+        None => Outcome::Failed,
+    };
+    let revision = answer["Ok"]["version"].as_i64().unwrap_or(0);
+    entry.end(Ending { revision, ..Ending::of(outcome) });
+    answer
+}
+
+async fn carry_out(
+    host: Host,
+    caller: CertIdentity,
+    request: serde_json::Result<Request>,
+) -> Value {
     let admit = async |voucher| admit(&host, &caller, voucher).await;
-    match serde_json::from_value(request) {
+    match request {
         Ok(Request::Fetch) => json!(fetch(&host, &caller).await),
         Ok(Request::Propose(proposal)) => json!(propose(&host, &caller, proposal).await),
         Ok(Request::Series(subjects)) => json!(Ok::<_, Error>(series(&host, &caller, subjects))),

@@ -20,6 +20,7 @@ use crate::response::header;
 use crate::rows::{Counters, decode, encode, inconsistent};
 use crate::{Failure, Rejection, rejection};
 pub(crate) use steps::housekeep;
+pub use trail::prefix_end;
 
 /// Opens the command, and the key of each row.
 pub(crate) const ERASE: u8 = b'e';
@@ -68,14 +69,6 @@ pub fn list_erasures(view: &impl View, from: u64) -> Result<ErasuresResponse, Er
         more: end < done,
         begun,
     })
-}
-
-/// The end of etcd's range of the keys that begin with `prefix`.
-pub fn prefix_end(prefix: &[u8]) -> Bytes {
-    match prefix.iter().rposition(|&byte| byte < u8::MAX) {
-        Some(last) => [&prefix[..last], &[prefix[last] + 1]].concat().into(),
-        None => Bytes::from_static(&[0]),
-    }
 }
 
 pub(crate) fn execute(command: Bytes, tx: &mut Transaction) -> Result<Bytes, Failure> {

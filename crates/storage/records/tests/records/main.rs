@@ -1,5 +1,6 @@
 //! The record store on the real store: its index, segments, executor and cleaning.
 
+mod audit_trail;
 mod backup_note;
 mod branches;
 mod costs;

@@ -70,7 +70,7 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 /// `--keep 6m` may be meant as months, and would delete nearly everything.
-fn duration(text: &str) -> Result<Duration, String> {
+pub fn duration(text: &str) -> Result<Duration, String> {
     if text.split(|it: char| !it.is_alphabetic()).any(|unit| unit.eq_ignore_ascii_case("m")) {
         return Err("write `min` for minutes, or `months`".to_owned());
     }

@@ -1,6 +1,7 @@
 //! One module for each command, with its arguments and its `run`.
 
 pub mod apply;
+pub mod audit;
 pub mod backup;
 pub mod cert;
 pub mod declare_lost;

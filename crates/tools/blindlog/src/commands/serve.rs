@@ -143,9 +143,13 @@ async fn prepare_keeper(
 ) -> Result<(keeper_server::Host, impl Future<Output = Result<()>>)> {
     let has_branches = cluster.partitioning.has_branches();
     let records = move |identity: &net::Identity| {
-        let identity = identity.clone();
+        let (identity, audited) = (identity.clone(), identity.clone());
+        let trail = trail::Ledger::following(move || trail_retention(&audited));
         let retention = move || retention(&identity);
-        Records::following(retention).with_branches(has_branches).with_shard_key(shard_key.clone())
+        Records::following(retention)
+            .with_trail(trail)
+            .with_branches(has_branches)
+            .with_shard_key(shard_key.clone())
     };
     keeper_server::prepare(cluster, &node.name, disk_key, records).await
 }
@@ -156,6 +160,11 @@ fn retention(identity: &net::Identity) -> Retention {
     let own = Retention::from(&identity.tuning());
     let committed = Retention::from(&identity.view().committed_or_file().tuning);
     own.or(committed)
+}
+
+fn trail_retention(identity: &net::Identity) -> trail::Retention {
+    trail::Retention::from(&identity.tuning())
+        .or((&identity.view().committed_or_file().tuning).into())
 }
 
 /// Clients come back as soon as the port opens, and until it has caught up and has its links they

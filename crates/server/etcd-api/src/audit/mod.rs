@@ -1,0 +1,52 @@
+//! Puts each call into the audit [trail]: [`calls`] says what is recorded of it, and the [`Scribe`]
+//! takes that to the log.
+
+mod calls;
+mod scribe;
+
+use std::time::Duration;
+
+use etcd_proto::{TrailRequest, TrailResponse};
+use prost::Message;
+use records::Rejection;
+use tonic::Status;
+use trail::{Action, Ending, Keys, Outcome, Search};
+
+use crate::answer::Answer;
+use crate::connection::Connection;
+use crate::errors;
+pub use calls::{User, ending, ending_of_kv, unless_failed};
+pub use scribe::{Flushes, Scribe};
+
+const FLUSH_PATIENCE: Duration = Duration::from_secs(5);
+
+impl Connection {
+    pub async fn flush_trail(&self) -> Result<Answer, Status> {
+        self.api.gate.check(&self.caller, crate::rights::Need::Administration).await?;
+        match tokio::time::timeout(FLUSH_PATIENCE, self.api.flushes.flush()).await {
+            Ok(()) => Ok(Answer::of(&TrailResponse::default())),
+            Err(_) => {
+                Err(Status::failed_precondition("blindlog: the log has no room or no leader"))
+            }
+        }
+    }
+
+    /// A search that shows anything is recorded itself.
+    pub async fn search_trail(&self, request: TrailRequest, user: &User) -> Result<Answer, Status> {
+        let shard = self.api.administer(request.shard, &self.caller, &self.quota).await?;
+        let search: Search = postcard::from_bytes(&request.search)
+            .or(Err(errors::rejected(Rejection::Malformed)))?;
+        let (book, user, address) = (self.book.clone(), user.clone(), self.caller.address);
+        let read = shard.read(move |view| {
+            let found = search.run(view)?;
+            if !found.pages.is_empty() {
+                let touch =
+                    trail::Touch::new(Action::Administer, Keys::under(&search.query.prefix));
+                book.begin(&user.call("Search", address, [touch])).end(Ending::of(Outcome::Ok));
+            }
+            let found = postcard::to_stdvec(&found).expect("a Vec has room").into();
+            Ok(TrailResponse { header: None, found }.encode_to_vec())
+        });
+        read.await
+    }
+}

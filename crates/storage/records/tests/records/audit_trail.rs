@@ -1,0 +1,122 @@
+//! The audit trail's pages, in the real store.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use records::{Records, Rejection};
+use store::{Row, Scan, Snapshot, View};
+use trail::{Action, Call, Ending, Event, Found, Keys, Ledger, Outcome, Page, Query, Recorder};
+use trail::{Retention, Search, Touch, Who};
+
+use crate::rig::*;
+
+/// One client reads these patients.
+fn page(patients: std::ops::Range<u32>) -> Bytes {
+    let (recorder, mut command) = (Recorder::default(), Vec::new());
+    let book = recorder.book(Who { client: format!("ward-{}", patients.start), key_id: 1 });
+    for key in patients.map(|it| format!("patient/{it}/notes")) {
+        let touches = [Touch::new(Action::Read, Keys::One(key.as_bytes()))].into_iter().collect();
+        book.begin(&Call { touches, ..Call::default() }).end(Ending::of(Outcome::Ok));
+    }
+    Page::command("keeper", 0, &recorder.take().0, &mut command);
+    command.into()
+}
+
+fn filled(rig: &mut Rig) -> Snapshot {
+    let outcomes = rig.execute((0..10).map(|it| page(1000 * it..1000 * (it + 1))).collect());
+    assert!(outcomes.iter().all(Result::is_ok));
+    rig.commit();
+    rig.reader.snapshot()
+}
+
+fn search(view: &impl View, query: Query) -> Found {
+    Search { query, pages: 0..u64::MAX }.run(view).unwrap()
+}
+
+fn verify(view: &impl View) -> Found {
+    search(view, Query { verifies: true, ..Query::default() })
+}
+
+#[test]
+fn a_search_finds_just_what_matches_and_no_page_takes_a_revision_or_scarce_room() {
+    let mut rig = Rig::new(FOREVER);
+    let view = filled(&mut rig);
+    let count = |query| {
+        let sheets = search(&view, query).pages.into_iter().flat_map(|it| it.sheets);
+        sheets.map(|(_, events)| Event::all(&events).count()).sum::<usize>()
+    };
+    let under = |prefix: &str| Query { prefix: prefix.into(), ..Query::default() };
+    assert_eq!(
+        ["patient/77/", "patient/77", "patient/", "p/"].map(under).map(count),
+        [1, 111, 10_000, 0]
+    );
+    assert_eq!(count(Query { client: Some("ward-3000".into()), ..under("") }), 1000);
+    assert_eq!(count(Query { user: Some("nobody".into()), ..under("") }), 0);
+    assert_eq!(count(Query { since_ms: u64::MAX, ..under("") }), 0);
+    assert_eq!(count(Query { since_ms: 1, ..under("") }), 10_000);
+    assert_eq!(count(Query { until_ms: Some(1), ..under("") }), 0);
+    assert_eq!(rig.revision(), 1);
+    rig.low_on_space = true;
+    assert_eq!(rig.execute(vec![page(0..1)]), [Err(Rejection::NoSpace)]);
+}
+
+#[test]
+fn the_oldest_pages_go_by_size_or_by_time_served_and_never_by_the_clock() {
+    let mut rig = Rig::new(FOREVER);
+    let lead = |rig: &mut Rig, bytes, seconds| {
+        let retention = Retention { age: Duration::from_secs(100), bytes, grows: false };
+        rig.lead_with(Records::new(FOREVER).with_trail(Ledger::following(move || retention)));
+        rig.since_last_run = Some(Duration::from_secs(1));
+        (0..seconds).for_each(|_| rig.settle());
+        let found = verify(&rig.reader.snapshot());
+        assert!(!found.is_broken);
+        found.kept
+    };
+    filled(&mut rig);
+    let all_bytes = rig.reader.usage().live_bytes;
+    rig.now += Duration::from_hours(100_000);
+    assert_eq!(lead(&mut rig, all_bytes, 50), 0..10);
+    assert_eq!(lead(&mut rig, all_bytes * 45 / 100, 2), 6..10);
+    assert_eq!(lead(&mut rig, all_bytes, 110), 10..10);
+    assert_eq!(rig.rows(), 1);
+}
+
+/// One row is missing, or is that of another trail.
+struct Tampered<'a>(&'a Snapshot, Vec<u8>, Option<&'a Snapshot>);
+
+impl View for Tampered<'_> {
+    fn get(&self, key: &[u8]) -> store::Result<Option<Row>> {
+        if key == self.1 { self.2.map_or(Ok(None), |it| it.get(key)) } else { self.0.get(key) }
+    }
+
+    fn scan(&self, from: &[u8], to: Option<&[u8]>) -> Scan<'_> {
+        let keys = self.0.scan(from, to).map(|it| it.unwrap().0);
+        Box::new(keys.filter_map(|key| Some(Ok((key.clone(), self.get(&key).unwrap()?)))))
+    }
+
+    fn bodies(&self, rows: &[Row]) -> store::Result<Vec<Bytes>> {
+        let is_same =
+            |it: Row| it.head() == rows[0].head() && it.footprint(&[]) == rows[0].footprint(&[]);
+        self.2
+            .filter(|_| self.get(&self.1).unwrap().is_some_and(is_same))
+            .unwrap_or(self.0)
+            .bodies(rows)
+    }
+}
+
+#[test]
+fn any_page_that_is_removed_or_replaced_is_noticed() {
+    let (mut ours, mut theirs) = (Rig::new(FOREVER), Rig::new(FOREVER));
+    let view = filled(&mut ours);
+    theirs.execute((0..10).map(|_| page(5..1005)).collect());
+    theirs.commit();
+    let other = theirs.reader.snapshot();
+    assert_eq!((verify(&view).next, verify(&other).next), (10, 10));
+    for (kind, number) in itertools::iproduct!(*b"aA", 0..10_u64) {
+        for forged in [None, Some(&other)] {
+            let found =
+                verify(&Tampered(&view, [&[kind][..], &number.to_be_bytes()].concat(), forged));
+            assert!(found.is_broken && [number, number.max(1)].contains(&found.next), "{number}");
+        }
+    }
+}

@@ -1,0 +1,196 @@
+//! How pages lie in a shard's ordered map. The [`Ledger`] adds them, and drops the oldest.
+//!
+//! | row key      | head       | body       |
+//! |--------------|------------|------------|
+//! | `a`          | [`Extent`] |            |
+//! | `a` + number | [`Head`]   | the page   |
+//! | `A` + number |            | its filter |
+//!
+//! Each head has the digests of its page and of the head before it, so the last vouches for them all.
+//! Pages age by the time for which leaders have served, so no wrong clock shortens their life.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use config::Tuning;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use store::{Error, Footprint, Lack, Result, Row, Transaction};
+
+use crate::encode;
+use crate::page::{Digest, Label, digest_of};
+
+/// Opens the command, and the key of a page's row.
+pub const APPEND: u8 = b'a';
+pub const FILTER: u8 = b'A';
+pub const EXTENT: &[u8] = &[APPEND];
+
+const DROPPED_AT_ONCE: usize = 256;
+/// An idle shard saves its time so often in one `audit_age`.
+const AGEING_STEPS: u32 = 64;
+
+/// The digest of a page's head.
+pub type Link = Digest;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Retention {
+    pub age: Duration,
+    pub bytes: u64,
+    /// Whether it may take a quarter of the live bytes instead, once that is more.
+    pub grows: bool,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Extent {
+    /// The numbers of the pages that are kept.
+    pub first: u64,
+    pub end: u64,
+    pub bytes: u64,
+    /// These three are the last page's.
+    pub link: Link,
+    pub newest_ms: u64,
+    served_ms: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Head {
+    pub previous: Link,
+    pub label: Label,
+    /// No event up to this page is dated later.
+    pub newest_ms: u64,
+    served_ms: u64,
+}
+
+pub struct Ledger {
+    retention: Box<dyn Fn() -> Retention + Send + Sync>,
+    leading: Mutex<Option<Leading>>,
+}
+
+struct Leading {
+    tenure: u64,
+    /// The shard's time and the tenure's, at one moment.
+    began: (u64, Duration),
+    /// When, in the tenure, it next looks for pages to drop.
+    due: Duration,
+}
+
+impl Retention {
+    /// Keeps all that either keeps.
+    pub fn or(self, other: Self) -> Self {
+        let grows = self.grows || other.grows;
+        Self { grows, bytes: self.bytes.max(other.bytes), age: self.age.max(other.age) }
+    }
+}
+
+impl From<&Tuning> for Retention {
+    fn from(tuning: &Tuning) -> Self {
+        let least = (tuning.log_bytes_floor / 8).min(tuning.quota_bytes.unwrap_or(u64::MAX) / 16);
+        let grows = tuning.audit_bytes.is_none();
+        Self { age: tuning.audit_age, bytes: tuning.audit_bytes.unwrap_or(least), grows }
+    }
+}
+
+impl Default for Ledger {
+    fn default() -> Self {
+        Self::following(|| Retention::from(&Tuning::default()))
+    }
+}
+
+impl Ledger {
+    pub fn following(retention: impl Fn() -> Retention + Send + Sync + 'static) -> Self {
+        Self { retention: Box::new(retention), leading: Mutex::default() }
+    }
+
+    /// `command` comes from [`Page::command`](crate::Page::command). Returns false if it does not.
+    pub fn append(&self, command: &Bytes, tx: &mut Transaction) -> Result<bool> {
+        let Ok(((_, label, filter), page)) =
+            postcard::take_from_bytes::<(u8, Label, &[u8])>(command)
+        else {
+            return Ok(false);
+        };
+        if tx.low_on_space() || tx.is_held() {
+            return Err(Error::Refused(Lack::Space));
+        }
+        let mut extent = Extent::of(tx.get_uncharged(EXTENT)?)?;
+        extent.served_ms = self.served_ms(&extent, tx);
+        extent.newest_ms = extent.newest_ms.max(*label.times_ms.end());
+        let Extent { end, link: previous, newest_ms, served_ms, .. } = extent;
+        let head = encode(&Head { previous, label, newest_ms, served_ms });
+        for (kind, head, body) in [(APPEND, &head[..], page), (FILTER, &[], filter)] {
+            if !body.is_empty() {
+                let (key, body) = (row_key(kind, end), command.slice_ref(body));
+                extent.bytes += tx.replace(&key, Footprint::default(), head, body).bytes() as u64;
+            }
+        }
+        Extent { end: end + 1, link: digest_of(&head), ..extent }.save(tx);
+        if tx.fits() { Ok(true) } else { Err(Error::Refused(Lack::Space)) }
+    }
+
+    /// Drops some of the pages that are due. With most batches it reads nothing.
+    pub fn housekeep(&self, tx: &mut Transaction) -> Result<()> {
+        let Some(tenure) = tx.tenure() else { return Ok(()) };
+        let rests = |it: &Leading| it.tenure == tenure.number && tenure.served < it.due;
+        if self.leading.lock().as_ref().is_some_and(rests) {
+            return Ok(());
+        }
+        let (mut extent, retention) = (Extent::of(tx.get_uncharged(EXTENT)?)?, (self.retention)());
+        let (before, served_ms) = (extent, self.served_ms(&extent, tx));
+        let age = |since_ms: u64| Duration::from_millis(served_ms.saturating_sub(since_ms));
+        let bytes_max = retention.bytes.max(if retention.grows { tx.live_bytes() / 4 } else { 0 });
+        for number in (extent.first..extent.end).take(DROPPED_AT_ONCE) {
+            let head: Head = decode(tx.get_uncharged(&row_key(APPEND, number))?.as_ref())?;
+            if extent.bytes <= bytes_max && age(head.served_ms) <= retention.age {
+                break;
+            }
+            for key in [APPEND, FILTER].map(|kind| row_key(kind, number)) {
+                if let Some(footprint) = tx.get_uncharged(&key)?.map(|row| row.footprint(&key)) {
+                    tx.remove(&key, footprint);
+                    extent.bytes = extent.bytes.saturating_sub(footprint.bytes() as u64);
+                }
+            }
+            extent.first += 1;
+        }
+        // Without that, each new leader of an idle shard would begin to count again.
+        let is_time_unsaved =
+            age(before.served_ms) > (retention.age / AGEING_STEPS).max(Duration::from_hours(1));
+        if extent.first > before.first || is_time_unsaved && extent.first < extent.end {
+            Extent { served_ms, ..extent }.save(tx);
+        }
+        if extent.first - before.first < DROPPED_AT_ONCE as u64 {
+            let due = tenure.served + Duration::from_secs(1);
+            self.leading.lock().iter_mut().for_each(|it| it.due = due);
+        }
+        Ok(())
+    }
+
+    fn served_ms(&self, extent: &Extent, tx: &Transaction) -> u64 {
+        let Some(tenure) = tx.tenure() else { return extent.served_ms };
+        let mut leading = self.leading.lock();
+        leading.take_if(|it| it.tenure != tenure.number);
+        let began = (extent.served_ms, tenure.served);
+        let (began_ms, served) = leading
+            .get_or_insert(Leading { tenure: tenure.number, began, due: Duration::ZERO })
+            .began;
+        began_ms + (tenure.served - served).as_millis() as u64
+    }
+}
+
+impl Extent {
+    pub fn of(row: Option<Row>) -> Result<Self> {
+        if row.is_some() { decode(row.as_ref()) } else { Ok(Self::default()) }
+    }
+
+    fn save(&self, tx: &mut Transaction) {
+        tx.put(EXTENT, &encode(self), Bytes::new());
+    }
+}
+
+pub fn row_key(kind: u8, number: u64) -> Vec<u8> {
+    [&[kind][..], &number.to_be_bytes()].concat()
+}
+
+fn decode<T: DeserializeOwned>(row: Option<&Row>) -> Result<T> {
+    let decoded = row.and_then(|row| postcard::from_bytes(row.head()).ok());
+    decoded.ok_or_else(|| Error::damaged("a row of the audit trail is missing or malformed"))
+}

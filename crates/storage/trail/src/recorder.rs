@@ -1,0 +1,188 @@
+//! A keeper's [`Recorder`] holds events until they are in the log. Each certificate has a [`Book`].
+//!
+//! No call ever waits for it. If the log takes nothing for long, memory is bounded by counting
+//! events instead of keeping them, first those of the clients that have made the most.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::UNIX_EPOCH;
+
+use parking_lot::Mutex;
+
+use crate::{Call, Ending, Event, Outcome, Who, encode};
+
+/// Over a million events: a minute and a half of a keeper's part of the peak.
+const BYTES_MAX: usize = 64 << 20;
+/// What one book may hold of the second half.
+const SHARE_BYTES: usize = BYTES_MAX / 64;
+const SHEET_BYTES: usize = 256 << 10;
+/// Most events fit.
+const EVENT_BYTES: usize = 128;
+
+#[derive(Default)]
+pub struct Recorder {
+    books: Mutex<HashMap<Who, Arc<Book>>>,
+    held_bytes: Arc<AtomicUsize>,
+}
+
+pub struct Book {
+    who: Who,
+    open: Mutex<Open>,
+    held_bytes: AtomicUsize,
+    held_by_all: Arc<AtomicUsize>,
+}
+
+#[derive(Default)]
+struct Open {
+    sheets: Vec<Vec<u8>>,
+    unrecorded: u64,
+}
+
+/// Some events of one book. They count against its memory until this is dropped.
+pub struct Sheet {
+    book: Arc<Book>,
+    pub events: Vec<u8>,
+}
+
+/// A call that is under way. If it is dropped, it is recorded with an unknown outcome.
+pub struct Entry<'a> {
+    book: &'a Book,
+    /// Empty once it has been recorded.
+    encoded: Vec<u8>,
+}
+
+impl Recorder {
+    pub fn book(&self, who: Who) -> Arc<Book> {
+        let new = |who: &Who| {
+            let (open, held_bytes) = Default::default();
+            Arc::new(Book {
+                who: who.clone(),
+                open,
+                held_bytes,
+                held_by_all: self.held_bytes.clone(),
+            })
+        };
+        self.books.lock().entry(who).or_insert_with_key(new).clone()
+    }
+
+    /// All events since the last call, and how many more there was no room for. Each book that had
+    /// any of those says so in an event.
+    pub fn take(&self) -> (Vec<Sheet>, u64) {
+        let (mut all, mut all_unrecorded) = (Vec::new(), 0);
+        self.books.lock().retain(|_, book| {
+            let is_in_use = Arc::strong_count(book) > 1;
+            let Open { mut sheets, unrecorded } = std::mem::take(&mut *book.open.lock());
+            if unrecorded > 0 {
+                let call = Call { method: "Unrecorded", ..Call::default() };
+                let (time_ms, records) = (now_ms(), Some(unrecorded));
+                let note = encode(&Event {
+                    call,
+                    ending: Ending { time_ms, records, ..Ending::default() },
+                });
+                book.hold(note.len());
+                sheets.push(note);
+                all_unrecorded += unrecorded;
+            }
+            all.extend(sheets.into_iter().map(|events| Sheet { book: book.clone(), events }));
+            is_in_use || Arc::strong_count(book) > 1
+        });
+        (all, all_unrecorded)
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.held_bytes.load(Relaxed)
+    }
+}
+
+impl Book {
+    pub fn begin(&self, call: &Call) -> Entry<'_> {
+        let encoded = postcard::to_extend(call, Vec::with_capacity(EVENT_BYTES));
+        Entry { book: self, encoded: encoded.expect("a Vec has room") }
+    }
+
+    /// For what concerns no key.
+    pub fn note(&self, method: &str, outcome: Outcome) {
+        self.begin(&Call { method, ..Call::default() }).end(Ending::of(outcome));
+    }
+
+    fn add(&self, event: &[u8]) {
+        let is_heavy = self.held_bytes.load(Relaxed) > SHARE_BYTES;
+        let open = &mut *self.open.lock();
+        if self.held_by_all.load(Relaxed) > if is_heavy { BYTES_MAX / 2 } else { BYTES_MAX } {
+            open.unrecorded += 1;
+            return;
+        }
+        self.hold(event.len());
+        match open.sheets.last_mut().filter(|it| it.len() < SHEET_BYTES) {
+            Some(sheet) => sheet.extend_from_slice(event),
+            None => open.sheets.push(event.to_vec()),
+        }
+    }
+
+    fn hold(&self, bytes: usize) {
+        self.held_bytes.fetch_add(bytes, Relaxed);
+        self.held_by_all.fetch_add(bytes, Relaxed);
+    }
+}
+
+impl Sheet {
+    pub fn who(&self) -> &Who {
+        &self.book.who
+    }
+}
+
+impl Drop for Sheet {
+    fn drop(&mut self) {
+        self.book.held_bytes.fetch_sub(self.events.len(), Relaxed);
+        self.book.held_by_all.fetch_sub(self.events.len(), Relaxed);
+    }
+}
+
+impl Entry<'_> {
+    /// It gets the present time. Only the first ending counts.
+    pub fn end(&mut self, ending: Ending) {
+        if self.encoded.is_empty() {
+            return;
+        }
+        let (ending, call) =
+            (Ending { time_ms: now_ms(), ..ending }, std::mem::take(&mut self.encoded));
+        self.book.add(&postcard::to_extend(&ending, call).expect("a Vec has room"));
+    }
+}
+
+impl Drop for Entry<'_> {
+    fn drop(&mut self) {
+        self.end(Ending::of(Outcome::Unknown));
+    }
+}
+
+fn now_ms() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_is_counted_and_crowds_out_no_other_client() {
+        let recorder = Recorder::default();
+        let [flood, quiet] = [1, 2].map(|key_id| recorder.book(Who { key_id, ..Who::default() }));
+        let method = "x".repeat(4000);
+        (0..20_000).for_each(|_| flood.note(&method, Outcome::Ok));
+        drop(quiet.begin(&Call::default()));
+        assert!(recorder.held_bytes() < BYTES_MAX);
+
+        let (sheets, unrecorded) = recorder.take();
+        let events = |key_id| {
+            let own = sheets.iter().filter(move |it| it.who().key_id == key_id);
+            own.flat_map(|it| Event::all(&it.events)).map(|it| it.unwrap().ending)
+        };
+        assert!(unrecorded > 0);
+        assert_eq!(events(1).map(|it| it.records.unwrap_or(1)).sum::<u64>(), 20_000);
+        assert_eq!(Vec::from_iter(events(2).map(|it| it.outcome)), [Outcome::Unknown]);
+        drop(sheets);
+        assert_eq!(recorder.held_bytes(), 0);
+    }
+}

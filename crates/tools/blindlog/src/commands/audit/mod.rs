@@ -1,0 +1,128 @@
+//! `blindlog audit`: prints who did what, as JSON lines, or checks that the trail is whole.
+
+mod lines;
+mod seal;
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use backup::Time;
+use clap::builder::NonEmptyStringValueParser;
+use config::Cluster;
+use futures_util::future::join_all;
+use futures_util::{StreamExt, TryStreamExt};
+use trail::{Found, Query};
+use transfer::{Source, Tls};
+
+use lines::Lines;
+use seal::Seal;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The administrator's cluster.toml, with pki/ beside it
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Only calls that named a key which begins with this, or a range that has such keys
+    #[arg(long)]
+    prefix: Option<String>,
+    /// Only calls made with this client's certificates
+    #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
+    client: Option<String>,
+    /// Only calls that had this blindlog-user
+    #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
+    user: Option<String>,
+    /// Only from this time on, such as 2027-01-08T14:30:00Z, or 2h for two hours ago
+    #[arg(long, value_name = "TIME", value_parser = time)]
+    since: Option<Time>,
+    /// Only up to this time
+    #[arg(long, value_name = "TIME", value_parser = time)]
+    until: Option<Time>,
+    /// Print no calls: check every byte of the trail, and print a seal to keep elsewhere
+    #[arg(long, conflicts_with_all = ["prefix", "client", "user", "since", "until"])]
+    verify: bool,
+    /// Also check that the trail still has all that it had when it got this seal
+    #[arg(long, requires = "verify")]
+    seal: Option<Seal>,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let Args { config, prefix, client, user, since, until, verify, seal } = args;
+    ensure!(until.is_none() || since <= until, "--since is later than --until");
+    let cluster = Cluster::load(&config)?;
+    let shards = Source::of_each_shard(&cluster)?;
+    flush(&cluster).await;
+    if verify {
+        return seal::verify(&shards, seal).await;
+    }
+    if let Some(name) = client.as_ref().filter(|name| cluster.client(name).is_none()) {
+        eprintln!("cluster.toml has no client named {name:?} now.");
+    }
+    let query = Query {
+        prefix: prefix.unwrap_or_default().into(),
+        client,
+        user,
+        since_ms: since.unwrap_or_default().0,
+        until_ms: until.map(|it| it.0),
+        verifies: false,
+    };
+    match print(&shards, &query).await {
+        // As after `| head`.
+        Err(error)
+            if error.downcast_ref().map(std::io::Error::kind)
+                == Some(std::io::ErrorKind::BrokenPipe) =>
+        {
+            Ok(())
+        }
+        outcome => outcome,
+    }
+}
+
+/// Keepers store their events once a second, and a search should have every call that came before it.
+async fn flush(cluster: &Cluster) {
+    let flush = async |keeper: &config::Node| {
+        let asked = async {
+            Source::connect(keeper.client.as_slice(), Some(&Tls::of(cluster)))?.flush_trail().await
+        };
+        if let Err(error) = asked.await {
+            eprintln!("The latest calls to {} may be missing: {error:#}.", keeper.name);
+        }
+    };
+    join_all(cluster.keepers().map(flush)).await;
+}
+
+/// It always reads on in the shard that is furthest back.
+async fn print(shards: &[Source], query: &Query) -> Result<()> {
+    let searches = shards.iter().map(|it| it.search_trail(query).boxed_local());
+    let mut searches = Vec::from_iter(searches.enumerate().map(|(shard, it)| (None, shard, it)));
+    let (mut lines, mut flaws) = (Lines::new(), Vec::new());
+    while let Some(at) = (0..searches.len()).min_by_key(|&at| searches[at].0) {
+        let (reached_ms, shard, search) = &mut searches[at];
+        let Some(found) = search.try_next().await? else {
+            drop(searches.swap_remove(at));
+            continue;
+        };
+        if reached_ms.is_none() && found.kept.start > 0 && query.since_ms < found.oldest_ms {
+            eprintln!(
+                "Shard {shard} no longer keeps its trail from before {}.",
+                Time(found.oldest_ms)
+            );
+        }
+        flaws.extend(flaw(*shard, &found));
+        *reached_ms = (*reached_ms).max(Some(lines.add(&found.pages)?));
+    }
+    lines.finish()?;
+    ensure!(flaws.is_empty(), "{}", flaws.join("\n"));
+    Ok(())
+}
+
+fn flaw(shard: usize, found: &Found) -> Option<String> {
+    let page = found.next;
+    found
+        .is_broken
+        .then(|| format!("the trail has been tampered with, at page {page} of shard {shard}"))
+}
+
+fn time(text: &str) -> Result<Time, String> {
+    let ago = super::backup::duration(text).map(|ago| Time::now() - ago);
+    ago.or_else(|_| text.parse().map_err(|it| format!("{it}, or how long ago, such as 90min")))
+}

@@ -1,0 +1,186 @@
+// The audit trail, as an officer who asks who did what finds it.
+
+package compat
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	v3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/metadata"
+
+	"blindlog/verify/cluster"
+)
+
+type audited struct {
+	Time, Client, Certificate, User, Keeper, Method, Action, Key, Prefix, From, Through, Outcome string
+	Revision, Count                                                                              int64
+}
+
+func (a audited) String() string {
+	return strings.Join(strings.Fields(fmt.Sprintln(a.Method, a.Action, a.Key, a.Prefix, a.From, a.Through, a.Outcome)), " ")
+}
+
+func succeed(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func trail(t *testing.T, c *cluster.Cluster, flags ...string) (lines []audited) {
+	t.Helper()
+	output, err := exec.Command(cluster.Binary(), append([]string{"audit", "--config", c.Config()}, flags...)...).Output()
+	succeed(t, err)
+	if strings.Contains(string(output), "a diagnosis") {
+		t.Fatal("the trail has a value")
+	}
+	for text := range strings.Lines(string(output)) {
+		var line audited
+		succeed(t, json.Unmarshal([]byte(text), &line))
+		lines = append(lines, line)
+	}
+	return lines
+}
+
+func TestTheTrailSaysWhoDidWhat(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	if lines := trail(t, c); len(lines) > 0 {
+		t.Fatalf("a cluster that nobody has called has the trail %v", lines)
+	}
+	admit(t, c, table{"name": "client", "read": []string{""}, "write": []string{""}, "admin": true},
+		table{"name": "ward", "read": []string{"p/"}, "write": []string{"p/"}})
+	ward := enrol(t, c, "ward")
+	await(t, ward, v3.OpGet("p/0"), nil)
+	const user = `Dr. "Who"`
+	ctx := metadata.AppendToOutgoingContext(t.Context(), "blindlog-user", user)
+	absent := v3.Compare(v3.Version("p/7/a"), "=", 0)
+	for _, op := range []v3.Op{
+		v3.OpPut("p/7/a", "a diagnosis"),
+		v3.OpPut("p/8/\xff", "a diagnosis", v3.WithPrevKV()),
+		v3.OpGet("p/", v3.WithPrefix(), v3.WithLimit(1)),
+		v3.OpGet("p/", v3.WithPrefix()),
+		v3.OpTxn([]v3.Cmp{absent}, []v3.Op{v3.OpPut("p/7/b", "")}, []v3.Op{v3.OpDelete("p/7/c")}),
+		v3.OpGet("q/1"),
+		v3.OpGet("p/7/a", v3.WithRev(99)),
+	} {
+		_, _ = ward.Do(ctx, op)
+		time.Sleep(2 * time.Millisecond)
+	}
+	<-ward.Watch(ctx, "p/8/", v3.WithPrefix(), v3.WithCreatedNotify())
+	if _, err := ward.Get(metadata.AppendToOutgoingContext(ctx, "blindlog-user", "another"), "p/0"); !strings.Contains(fmt.Sprint(err), "may have one") {
+		t.Errorf("a call for two people got %v", err)
+	}
+	_, err := c.Command("erase", "--prefix=p/8/", "--yes", "--no-wait")
+	succeed(t, err)
+
+	expect := func(right string, flags ...string) []audited {
+		t.Helper()
+		lines := slices.DeleteFunc(trail(t, c, flags...), func(it audited) bool { return it.Outcome == "unknown" })
+		if fmt.Sprint(lines) != "["+right+"]" {
+			t.Fatalf("%v gives\n%v, and not\n[%s]", flags, lines, right)
+		}
+		return lines
+	}
+	expect(`Range read p/8/ ok Erase administer p/8/ ok`, "--client=client", "--prefix=p/")
+	lines := expect(`Put write p/7/a ok Put read p/8/\xff ok Put write p/8/\xff ok Range read p/ p/7/a ok Range read p/ ok `+
+		`Txn read p/7/a compare-failed Txn delete p/7/c compare-failed Range read q/1 denied Range read p/7/a failed Watch watch p/8/ ok`, "--user", user)
+	if all := lines[4]; all.Client != "ward" || all.Certificate == "" || all.User != user || all.Count != 2 || all.Revision != 3 {
+		t.Errorf("the read of all patients is %#v", all)
+	}
+	expect(`Range read p/ ok Watch watch p/8/ ok`, "--client=ward", "--prefix=p/8/", "--since", lines[3].Time)
+	own := fmt.Sprint(trail(t, c, "--client=client", "--since=1h"))
+	if !strings.Contains(own, "Configure ok") || !strings.Contains(own, "Search administer p/8/ ok") {
+		t.Errorf("the administrator's own trail is %s", own)
+	}
+}
+
+func TestTheTrailOutlivesEveryKeeperAndShowsWhatACrashMayHaveDropped(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{Shards: 2})
+	victim := c.Keepers()[0]
+	var saved sync.Map
+	var count atomic.Int64
+	var writers sync.WaitGroup
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	for _, keeper := range c.Keepers() {
+		client, err := c.Client(keeper)
+		succeed(t, err)
+		defer client.Close()
+		writers.Add(1)
+		go func() {
+			defer writers.Done()
+			for number := 0; ctx.Err() == nil; number++ {
+				key := fmt.Sprintf("p/%d/%s", number, keeper.Name)
+				if answer, err := client.Put(ctx, key, "a diagnosis"); err == nil {
+					saved.Store(key, answer.Header.Revision)
+					count.Add(1)
+				}
+			}
+		}()
+	}
+	awaitSaves := func() (all map[string]int64) {
+		for goal, began := count.Load()+100, time.Now(); count.Load() < goal; time.Sleep(10 * time.Millisecond) {
+			if time.Since(began) > cluster.Patience {
+				t.Fatal("no writes are saved")
+			}
+		}
+		all = map[string]int64{}
+		saved.Range(func(key, revision any) bool { all[key.(string)] = revision.(int64); return true })
+		return all
+	}
+	flushed, output, err := awaitSaves(), "may be missing", error(nil)
+	for strings.Contains(output, "may be missing") {
+		output, err = c.Command("audit", "--verify")
+		succeed(t, err)
+	}
+	_, seal, _ := strings.Cut(strings.TrimSpace(output), "--seal ")
+	crashed := cluster.Nodes{victim, c.Acceptors()[2]}
+	crashed.Kill()
+	later := awaitSaves()
+	succeed(t, crashed.Start())
+	succeed(t, c.AwaitHealthy())
+	stop()
+	writers.Wait()
+	atVictim, err := c.Client(victim)
+	succeed(t, err)
+	defer atVictim.Close()
+	await(t, atVictim, v3.OpGet("p/0"), nil)
+	trail(t, c, "--client=nobody")
+
+	succeed(t, c.Keepers().Wipe())
+	succeed(t, c.Keepers().Start())
+	succeed(t, c.AwaitHealthy())
+	found, starts := map[string]int64{}, 0
+	for _, line := range trail(t, c) {
+		if line.Method == "Put" && line.Outcome == "ok" {
+			found[line.Key] += line.Revision
+		} else if line.Method == "KeeperStarted" && line.Keeper == victim.Name {
+			starts++
+		}
+	}
+	for key, revision := range later {
+		mayBeLost := strings.HasSuffix(key, victim.Name) && flushed[key] == 0 && found[key] == 0
+		if found[key] != revision && !mayBeLost {
+			t.Errorf("%s was saved at revision %d, and the trail's revisions for it add up to %d", key, revision, found[key])
+		}
+	}
+	if starts < 2 {
+		t.Errorf("the trail shows %d starts of %s", starts, victim.Name)
+	}
+	_, err = c.Command("audit", "--verify", "--seal", seal)
+	succeed(t, err)
+	if _, err = c.Command("audit", "--verify", "--seal", seal[:strings.Index(seal, ":")+1]+strings.Repeat("0", 64)+seal[strings.Index(seal, ","):]); !strings.Contains(fmt.Sprint(err), "not the one") {
+		t.Errorf("another trail's seal got %v", err)
+	}
+}

@@ -114,6 +114,12 @@ groups:
         annotations:
           summary: The cluster has never been backed up.
 
+      - alert: BlindlogAuditTrailIncomplete
+        expr: increase(blindlog_unrecorded_calls_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: The audit trail lacks some calls to {{ $labels.instance }}, because the log took none of it for too long.
+
       - alert: BlindlogCertificateExpiring
         expr: blindlog_certificate_expiry_seconds - time() < 30 * 24 * 3600
         labels: {severity: ticket}

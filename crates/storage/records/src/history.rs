@@ -19,6 +19,9 @@ pub struct History {
     pub bytes: u64,
     /// Whether an import or a restore is still writing it.
     pub is_loading: bool,
+    /// What the audit trail takes, and when it begins, in seconds since 1970.
+    pub audit_bytes: u64,
+    pub audit_since: Option<u64>,
 }
 
 impl History {
@@ -30,6 +33,8 @@ impl History {
         let mut later = Version::scan(view, Stamp { revision: oldest_revision + 1, change: 0 });
         let next = if oldest_revision < revision { later.next().transpose()? } else { None };
         let since = next.map(|it| Clock::reading_at(view, it.2.written_at_seconds)).transpose()?;
-        Ok(Self { oldest_revision, revision, since, bytes, is_loading })
+        let (audit_bytes, audit_since_ms) = trail::Ledger::reach(view)?;
+        let audit_since = audit_since_ms.map(|it| it / 1000);
+        Ok(Self { oldest_revision, revision, since, bytes, is_loading, audit_bytes, audit_since })
     }
 }

@@ -178,6 +178,10 @@ impl Records {
             let reply = self.trail.append(&command, tx)?.then(|| rejection::accept(&()));
             return Ok(reply.ok_or(Rejection::Malformed)?);
         }
+        if command.first() == Some(&trail::GIVE_UP) {
+            trail::Ledger::give_up(&command, tx)?;
+            return Ok(rejection::accept(&()));
+        }
         if command.first() == Some(&erasure::ERASE) {
             return erasure::execute(command, tx);
         }

@@ -16,7 +16,7 @@ use config::Tuning;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use store::{Error, Footprint, Lack, Result, Row, Transaction};
+use store::{Error, Footprint, Lack, Result, Row, Snapshot, Transaction, View};
 
 use crate::encode;
 use crate::page::{Digest, Label, digest_of};
@@ -24,6 +24,8 @@ use crate::page::{Digest, Label, digest_of};
 /// Opens the command, and the key of a page's row.
 pub const APPEND: u8 = b'a';
 pub const FILTER: u8 = b'A';
+/// Opens another command.
+pub const GIVE_UP: u8 = b'A';
 pub const EXTENT: &[u8] = &[APPEND];
 
 const DROPPED_AT_ONCE: usize = 256;
@@ -125,6 +127,39 @@ impl Ledger {
         }
         Extent { end: end + 1, link: digest_of(&head), ..extent }.save(tx);
         if tx.fits() { Ok(true) } else { Err(Error::Refused(Lack::Space)) }
+    }
+
+    /// The commands that empty the rows whose values a salvaged store lacks. Searches then report those.
+    pub fn give_up_lost(snapshot: &Snapshot) -> Result<Vec<Bytes>> {
+        let mut commands = Vec::new();
+        for found in
+            [APPEND, FILTER].into_iter().flat_map(|it| snapshot.scan(&[it], Some(&[it + 1])))
+        {
+            let (key, row) = found?;
+            if snapshot.is_missing(row.footprint(&key)) {
+                commands.push([&[GIVE_UP][..], &key].concat().into());
+            }
+        }
+        Ok(commands)
+    }
+
+    pub fn give_up(command: &[u8], tx: &mut Transaction) -> Result<()> {
+        let key = &command[1..];
+        let (extent, Some(row)) = (Extent::of(tx.get(EXTENT)?)?, tx.get(key)?) else {
+            return Ok(());
+        };
+        let old = row.footprint(key);
+        let freed = old.bytes() - tx.replace(key, old, row.head(), Bytes::new()).bytes();
+        Extent { bytes: extent.bytes - freed as u64, ..extent }.save(tx);
+        Ok(())
+    }
+
+    /// What the trail takes, and the time of its oldest page.
+    pub fn reach(view: &impl View) -> Result<(u64, Option<u64>)> {
+        let extent = Extent::of(view.get(EXTENT)?)?;
+        let oldest =
+            view.get(&row_key(APPEND, extent.first))?.map(|row| decode::<Head>(Some(&row)));
+        Ok((extent.bytes, oldest.transpose()?.map(|it| *it.label.times_ms.end())))
     }
 
     /// Drops some of the pages that are due. With most batches it reads nothing.

@@ -16,7 +16,7 @@ mod recorder;
 mod search;
 
 pub use event::{Action, Branch, Call, Ending, Event, Keys, Outcome, Touch, Touches, prefix_end};
-pub use ledger::{APPEND, Ledger, Link, Retention};
+pub use ledger::{APPEND, GIVE_UP, Ledger, Link, Retention};
 pub use page::{Page, Who};
 pub use recorder::{Book, Entry, Recorder, Sheet};
 pub use search::{Found, Query, Search};

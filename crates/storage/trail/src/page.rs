@@ -1,4 +1,4 @@
-//! A [`Page`] is what one keeper recorded in about a second. These types are part of the data format.
+//! A [`Page`] is what one keeper recorded in a few seconds. These types are part of the data format.
 
 use std::ops::RangeInclusive;
 

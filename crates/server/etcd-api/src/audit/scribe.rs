@@ -1,4 +1,4 @@
-//! The [`Scribe`] takes what a keeper has recorded to the log, about once a second, and to its shards
+//! The [`Scribe`] takes what a keeper has recorded to the log, within a few seconds, and to its shards
 //! in turn. A keeper that gets no calls writes nothing.
 
 use std::sync::Arc;
@@ -10,12 +10,15 @@ use paxos::ShardId;
 use store::ClientId;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
-use trail::{Outcome, Page, Sheet, Who};
+use tokio::time::{Instant, sleep, timeout};
+use trail::{Outcome, Page, Recorder, Sheet, Who};
 
 use crate::readers::off_thread;
 
-const INTERVAL: Duration = Duration::from_secs(1);
+/// How long an event waits for others. A page takes 200 bytes of its own, and a search must visit each.
+const GATHERING_TIME: Duration = Duration::from_secs(4);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// A keeper has five seconds to stop, and its clients get 3.75 of them.
 const STOP_TIME: Duration = Duration::from_millis(500);
@@ -69,7 +72,7 @@ async fn run(host: Host, flushes: Flushes) {
     own.note("KeeperStarted", Outcome::Ok);
     let (mut waiting, mut pages) = (Vec::<Sheet>::new(), 0);
     loop {
-        let (Asked { flush, is_last }, began) = (*asked.borrow_and_update(), Instant::now());
+        let Asked { flush, is_last } = *asked.borrow_and_update();
         if is_last {
             own.note("KeeperStopped", Outcome::Ok);
         }
@@ -90,7 +93,21 @@ async fn run(host: Host, flushes: Flushes) {
         if is_last {
             return;
         }
-        _ = timeout_at(began + INTERVAL, asked.changed()).await;
+        tokio::select! {
+            _ = asked.changed() => {}
+            () = gather(host.recorder(), waiting.iter().map(|it| it.events.len()).sum()) => {}
+        }
+    }
+}
+
+/// Returns once there is half a page, or what is beyond `taken_bytes` has waited long enough.
+async fn gather(recorder: &Recorder, taken_bytes: usize) {
+    let mut empty_at = Instant::now();
+    while empty_at.elapsed() < GATHERING_TIME && recorder.held_bytes() < PAGE_BYTES / 2 {
+        if recorder.held_bytes() == taken_bytes {
+            empty_at = Instant::now();
+        }
+        sleep(POLL_INTERVAL).await;
     }
 }
 
@@ -112,7 +129,7 @@ async fn store(host: &Host, sheets: Arc<[Sheet]>, first_turn: usize) {
             return;
         }
         sleep(pause).await;
-        pause = INTERVAL.min(2 * pause);
+        pause = RETRY_PAUSE_MAX.min(2 * pause);
     }
 }
 

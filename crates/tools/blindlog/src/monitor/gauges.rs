@@ -22,6 +22,11 @@ const HELP: &[(&str, &str)] = &[
     ("history_seconds", "How far back in time the shard's revisions can be read."),
     ("history_oldest_revision", "The first revision that can be read."),
     ("history_bytes", "What overwritten and deleted records take."),
+    ("audit_bytes", "What the audit trail takes. It is part of the live bytes."),
+    (
+        "audit_start_seconds",
+        "The time at which the audit trail begins, since 1970. 0 if it is empty.",
+    ),
     ("backup_end_seconds", "The time that the backup reaches, since 1970. 0 if there is none."),
     ("backup_stale", "Whether there is a backup, and it is older than its --stale-after."),
     // Of this node's own shards.
@@ -97,6 +102,8 @@ impl Gauges {
                     ("history_seconds", history::reach(it).as_secs()),
                     ("history_oldest_revision", it.oldest_revision as u64),
                     ("history_bytes", it.bytes),
+                    ("audit_bytes", it.audit_bytes),
+                    ("audit_start_seconds", it.audit_since.unwrap_or(0)),
                 ]
             });
             let backup = [

@@ -70,11 +70,14 @@ fn audit(mut stage: Stage) -> Evidence {
         stage.put("patient/small-and-saved-twice", &small_twin);
     }
     stage.erase_beside(&new_key(), &text(2000));
+    stage.run("audit --verify").unwrap();
     fail_over_while_writing(&mut stage);
     catch_up_from_behind_the_trim_point(&mut stage);
     repair_rot(&mut stage);
     swap_shares_between_providers(&mut stage);
     rebuild_past_a_forger(&mut stage);
+    // Every keeper has been wiped, so these names came back from the shares.
+    assert!(stage.run("audit").unwrap().contains("patient/saved-twice"));
     intruder::try_every_door(&stage);
 
     let evidence = Evidence::gather(&stage, twin);

@@ -206,6 +206,27 @@ fn a_value_that_is_beyond_saving_is_named_and_goes_only_if_the_operator_says_so(
 }
 
 #[test]
+fn the_audit_trail_is_salvaged_and_a_page_that_is_beyond_saving_is_named() {
+    let lost = Site::new();
+    let mut dev = lost.dev("");
+    lost.signal(&["acceptor-1", "acceptor-2"], Signal::KILL);
+    // Its page is the first value.
+    lost.run("bench --rate 2000 --duration 1s --warm-up 0s --records 2000 --value-size 100")
+        .unwrap();
+    lost.run("audit --verify").unwrap();
+    lost.etcdctl("put later 1").unwrap();
+    lost.run("audit --verify").unwrap();
+    dev.stop(Signal::TERM);
+
+    rot_fragment(&lost, 0);
+    let new = lost.successor();
+    let report = recover(&lost, &new, &[3, 5, 7]).unwrap();
+    assert!(report.contains("audit trail is gone") && !report.contains("compacted"), "{report}");
+    let _dev = new.dev("");
+    assert_refused(new.run("audit --verify"), "of shard 0 is lost");
+}
+
+#[test]
 fn three_providers_folders_bring_back_every_shard_with_or_without_a_site_key() {
     for flags in ["--shards 3", "--shards 3 --site-key"] {
         let lost = Site::new();

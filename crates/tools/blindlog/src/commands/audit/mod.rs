@@ -77,7 +77,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
 }
 
-/// Keepers store their events once a second, and a search should have every call that came before it.
+/// Keepers store their events every few seconds, and a search should have every call that came before it.
 async fn flush(cluster: &Cluster) {
     let flush = async |keeper: &config::Node| {
         let asked = async {
@@ -119,7 +119,7 @@ fn flaw(shard: usize, found: &Found) -> Option<String> {
     let page = found.next;
     found
         .is_broken
-        .then(|| format!("the trail has been tampered with, at page {page} of shard {shard}"))
+        .then(|| format!("page {page} of shard {shard} is lost, or has been tampered with"))
 }
 
 fn time(text: &str) -> Result<Time, String> {

@@ -13,6 +13,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use etcd_proto::DeleteRangeRequest;
 use records::{LostVersion, Request};
+use trail::Ledger;
 
 use super::new_store::NewStore;
 use crate::output::counted;
@@ -23,6 +24,7 @@ pub const LIST_FILE: &str = "lost-records.txt";
 pub struct Losses {
     pub records: usize,
     old_versions: usize,
+    trail_rows: usize,
 }
 
 impl Losses {
@@ -33,6 +35,7 @@ impl Losses {
             return Ok(losses);
         }
         let (snapshot, mut file) = (store.reader().snapshot(), None);
+        losses.trail_rows = Ledger::give_up_lost(&snapshot)?.len();
         for lost in records::lost_versions(&snapshot) {
             let LostVersion { key, revision, is_current } = lost?;
             if !is_current {
@@ -55,6 +58,12 @@ impl Losses {
 
     /// Deletes the lost records, each in a revision of its own, and compacts all history.
     pub fn remove_from(self, store: &mut NewStore) -> Result<()> {
+        if self.trail_rows > 0 {
+            let commands = Ledger::give_up_lost(&store.reader().snapshot())?;
+            let all_history =
+                records::Retention { age: Duration::MAX, bytes: u64::MAX, grows: false };
+            store.execute(commands.into_iter().map(Ok), all_history)?;
+        }
         if self.records + self.old_versions == 0 {
             return Ok(());
         }
@@ -86,6 +95,12 @@ impl Losses {
         if !lines.is_empty() {
             lines.push(
                 "So all history is compacted, and earlier revisions cannot be read or watched."
+                    .into(),
+            );
+        }
+        if self.trail_rows > 0 {
+            lines.push(
+                "Part of the audit trail is gone. `blindlog audit --verify` names its pages."
                     .into(),
             );
         }

@@ -126,7 +126,10 @@ impl<'a> NewStore<'a> {
         mut commands: impl Iterator<Item = Result<Bytes>>,
         retention: Retention,
     ) -> Result<()> {
-        let records = Records::new(retention).with_branches(false);
+        let keep_all = || trail::Retention { age: Duration::MAX, bytes: u64::MAX, grows: false };
+        let records = Records::new(retention)
+            .with_branches(false)
+            .with_trail(trail::Ledger::following(keep_all));
         let options = options(self.cluster, self.shard);
         let rng = StdRng::from_rng(&mut rand::rng());
         let mut executor = Executor::new(self.reader().clone(), Arc::new(records), options, rng);

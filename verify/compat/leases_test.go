@@ -6,6 +6,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -126,6 +127,10 @@ func TestRightsToLeases(t *testing.T) {
 	}
 	_, err = ward.KeepAliveOnce(bounded(t), wards.ID)
 	must(t, err)
+	await(t, ward, v3.OpPut("ward/2", "", v3.WithLease(wards.ID)), nil)
 	_, err = admin.Revoke(bounded(t), wards.ID)
 	must(t, err)
+	if trail, err := c.Command("audit", "--prefix=ward/2", "--client=client"); !strings.Contains(trail, "LeaseRevoke") {
+		t.Errorf("the trail does not say who deleted a leased key: %s, %v", trail, err)
+	}
 }

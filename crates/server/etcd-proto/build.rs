@@ -3,8 +3,10 @@
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");
     let etcds = ["etcd.proto", "election.proto", "lease.proto"];
-    let descriptors =
-        protox::compile(etcds.iter().chain(&["erase.proto", "load.proto"]), ["proto"])?;
+    let descriptors = protox::compile(
+        etcds.iter().chain(&["audit.proto", "erase.proto", "load.proto"]),
+        ["proto"],
+    )?;
     // As etcd's gateway reads and writes it.
     let mut json = pbjson_build::Builder::new();
     for file in descriptors.file.iter().filter(|it| etcds.contains(&it.name())) {

@@ -9,6 +9,7 @@ mod administration;
 mod admission;
 mod answer;
 mod arrivals;
+mod audit;
 mod backlog;
 mod calls;
 mod closing;
@@ -77,6 +78,7 @@ struct Api {
     /// A thread for requests that take long even to decode and check.
     large_calls: Place,
     tails: watch::Tails,
+    flushes: audit::Flushes,
     closing: closing::Closing,
     /// Whether the room for connections is running short.
     is_crowded: AtomicBool,
@@ -103,6 +105,7 @@ pub async fn serve(
         gate,
         readers: Readers::default(),
         large_calls: Reactors::start("large-calls", 1, || ())?.next_place(),
+        flushes: audit::Flushes::default(),
         closing: closing::Closing::default(),
         is_crowded: AtomicBool::new(false),
     });
@@ -118,6 +121,7 @@ pub async fn serve(
     let others = api.cluster.shards().iter().filter(|it| it.id != records::leases::HOME);
     let _settling = JoinSet::from_iter(others.map(|it| api.clone().settle_copies(it.id)));
     let mut port = Arrivals::open(api.clone()).await?;
+    let scribe = audit::Scribe::start(api.host.clone(), api.flushes.clone());
     let mut connections = JoinSet::new();
     let mut stop = std::pin::pin!(stop);
     let asked_at = loop {
@@ -140,6 +144,7 @@ pub async fn serve(
         () = all_answered => {}
         () = api.closing.run(asked_at) => {}
     }
+    scribe.stop().await;
     Ok(())
 }
 

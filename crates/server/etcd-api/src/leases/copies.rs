@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keeper_server::Handle;
 use paxos::ShardId;
@@ -39,21 +40,21 @@ impl Api {
         Ok(copied.try_collect::<BTreeSet<_>>().await?.contains(&Some(lacked)))
     }
 
-    /// For a lease that has been revoked. It goes on if the result is dropped.
+    /// For a lease that has been revoked. It gives the keys that it deleted, and goes on if the result is dropped.
     pub fn end_copy(
         self: Arc<Self>,
         shard: ShardId,
         client: ClientId,
         id: i64,
-    ) -> impl Future<Output = Result<(), Status>> {
+    ) -> impl Future<Output = Result<Vec<Bytes>, Status>> {
         let ending = tokio::spawn(async move {
             for _ in 1..ENDING_TRIES {
-                if self.revoke_copy(shard, client, id).await.is_ok() {
-                    return Ok(());
+                if let Ok(keys) = self.revoke_copy(shard, client, id).await {
+                    return Ok(keys.unwrap_or_default());
                 }
                 sleep(INTERVAL).await;
             }
-            self.revoke_copy(shard, client, id).await.map(drop)
+            self.revoke_copy(shard, client, id).await.map(Option::unwrap_or_default)
         });
         async { ending.await.unwrap_or_else(|_| Err(errors::unknown_outcome())) }
     }
@@ -74,7 +75,8 @@ impl Api {
 
     async fn copy(&self, shard: ShardId, client: ClientId, id: i64) -> Result<bool, Status> {
         // A revoke may have come to the shard between the home's answer and the copy.
-        Ok(self.tell_copy(shard, client, id).await? && !self.revoke_copy(shard, client, id).await?)
+        Ok(self.tell_copy(shard, client, id).await?
+            && self.revoke_copy(shard, client, id).await?.is_none())
     }
 
     /// Returns whether the lease exists.
@@ -84,14 +86,20 @@ impl Api {
         told.map(|_| left_ms.is_some()).map_err(errors::rejected)
     }
 
-    /// Ends the copy at once if its lease is gone, and returns whether it is.
-    async fn revoke_copy(&self, shard: ShardId, client: ClientId, id: i64) -> Result<bool, Status> {
+    /// Ends the copy at once if its lease is gone, and then returns the keys that it had.
+    async fn revoke_copy(
+        &self,
+        shard: ShardId,
+        client: ClientId,
+        id: i64,
+    ) -> Result<Option<Vec<Bytes>>, Status> {
         if self.left_ms(shard, client, id).await?.is_some() {
-            return Ok(false);
+            return Ok(None);
         }
         match self.call_leases(shard, client, Call::Revoke { id, by: Actor::Administrator }).await?
         {
-            Ok(_) | Err(Rejection::LeaseNotFound) => Ok(true),
+            Ok(reply) => Ok(Some(reply.keys)),
+            Err(Rejection::LeaseNotFound) => Ok(Some(Vec::new())),
             Err(rejection) => Err(errors::rejected(rejection)),
         }
     }

@@ -14,28 +14,37 @@ use records::leases::{Actor, Call, HOME, Reply, Standing};
 use records::{Rejection, Request, WRITE_RESPONSE_BYTES_MAX};
 use store::ClientId;
 use tonic::Status;
+use trail::{Action, Ending, Keys, Touch};
 
 use crate::answer::{Answer, Outcome};
+use crate::audit::User;
 use crate::connection::Connection;
 use crate::grpc::decode;
 use crate::rights::Need;
 use crate::{Api, errors};
 
-#[derive(Clone, Copy)]
+const AUDITED_AT_ONCE: usize = 1024;
+
+#[derive(Clone, Copy, Debug)]
 pub enum LeaseMethod {
     Grant,
     Revoke,
     TimeToLive,
-    List,
+    Leases,
 }
 
 impl Connection {
-    pub async fn lease(&self, method: LeaseMethod, message: Bytes) -> Result<Answer, Status> {
+    pub async fn lease(
+        &self,
+        method: LeaseMethod,
+        message: Bytes,
+        user: &User,
+    ) -> Result<Answer, Status> {
         match method {
             LeaseMethod::Grant => Ok(Answer::of(&self.grant(decode(message)?).await?)),
-            LeaseMethod::Revoke => self.revoke(decode(message)?).await,
-            LeaseMethod::TimeToLive => self.time_to_live(decode(message)?).await,
-            LeaseMethod::List => self.list().await,
+            LeaseMethod::Revoke => self.revoke(decode(message)?, user).await,
+            LeaseMethod::TimeToLive => self.time_to_live(decode(message)?, user).await,
+            LeaseMethod::Leases => self.list().await,
         }
     }
 
@@ -51,15 +60,22 @@ impl Connection {
     async fn revoke(
         &self,
         LeaseRevokeRequest { id }: LeaseRevokeRequest,
+        user: &User,
     ) -> Result<Answer, Status> {
         let reply = self.at_home(Need::Lease, |by| Call::Revoke { id, by }).await?;
+        self.audit_keys("LeaseRevoke", user, Action::Delete, &reply.keys);
         let copies = reply.leases.iter().flat_map(|it| self.api.shards_with_copies(it));
         let ends = copies.map(|shard| self.api.clone().end_copy(shard, self.quota.client, id));
-        try_join_all(ends).await.map_err(|_| errors::unknown_outcome())?;
+        let elsewhere = try_join_all(ends).await.map_err(|_| errors::unknown_outcome())?;
+        self.audit_keys("LeaseRevoke", user, Action::Delete, &elsewhere.concat());
         Ok(Answer::of(&LeaseRevokeResponse { header: header(&reply) }))
     }
 
-    async fn time_to_live(&self, request: LeaseTimeToLiveRequest) -> Result<Answer, Status> {
+    async fn time_to_live(
+        &self,
+        request: LeaseTimeToLiveRequest,
+        user: &User,
+    ) -> Result<Answer, Status> {
         let (Self { api, caller, quota, .. }, id, with_keys) = (self, request.id, request.keys);
         let room = match with_keys {
             true => Some(quota.write_responses.take(WRITE_RESPONSE_BYTES_MAX).await?),
@@ -78,6 +94,7 @@ impl Connection {
             let read = Request::Range(RangeRequest { key: key.clone(), ..Default::default() });
             !api.gate.denies(caller, Need::Request(&read))
         });
+        self.audit_keys("LeaseTimeToLive", user, Action::Read, &reply.keys);
         let (ttl, granted_ttl) = lease.map_or((-1, 0), |it| (it.left(), it.ttl));
         let (header, keys) = (header(&reply), reply.keys);
         Ok(Answer {
@@ -92,6 +109,14 @@ impl Connection {
         reply.leases.sort_by_key(|it| it.left_ms);
         let leases = reply.leases.iter().map(|it| LeaseStatus { id: it.id }).collect();
         Ok(Answer { room, ..Answer::of(&LeaseLeasesResponse { header: header(&reply), leases }) })
+    }
+
+    /// These keys are known only from the answer.
+    fn audit_keys(&self, method: &str, user: &User, action: Action, keys: &[Bytes]) {
+        for keys in keys.chunks(AUDITED_AT_ONCE) {
+            let touches = keys.iter().map(|key| Touch::new(action, Keys::of(key, &[])));
+            self.audit(method, user, touches).end(Ending::of(trail::Outcome::Ok));
+        }
     }
 
     /// Like a write, the call takes effect only under the rights that the log has at that point.

@@ -137,7 +137,7 @@ impl Leasing<'_> {
             Call::Revoke { id, by } => {
                 let lease = Lease::load(self.tx, id)?.ok_or(Rejection::LeaseNotFound)?;
                 by.check(&lease)?;
-                self.end(&lease)?;
+                keys = self.end(&lease)?;
                 vec![lease]
             }
             Call::Inspect { id, with_keys } => {
@@ -179,7 +179,7 @@ impl Leasing<'_> {
             }
             let mut lease = Lease::load(self.tx, id)?.ok_or_else(inconsistent)?;
             match self.tx.shard() {
-                HOME => self.end(&lease)?,
+                HOME => drop(self.end(&lease)?),
                 _ => lease.save_ending(self.tx, IN_DOUBT),
             }
         }
@@ -238,27 +238,27 @@ impl Leasing<'_> {
                 let mut copy = copy.map_or_else(|| Lease::create(self.tx, id, now_ms), Ok)?;
                 copy.save_ending(self.tx, now_ms.saturating_add(left_ms));
             }
-            (Some(copy), None) if copy.ends_ms == IN_DOUBT => self.end(&copy)?,
+            (Some(copy), None) if copy.ends_ms == IN_DOUBT => drop(self.end(&copy)?),
             (_, None) => {}
         }
         Ok(())
     }
 
-    /// As in etcd, its keys go at one revision and in order.
-    fn end(&mut self, lease: &Lease) -> Result<(), Failure> {
+    /// As in etcd, its keys go at one revision and in order. It returns them.
+    fn end(&mut self, lease: &Lease) -> Result<Vec<Bytes>, Failure> {
         let keys = rows::keys_of(self.tx, lease.id)?;
         lease.delete(self.tx)?;
         let mut writing = Writing::begin(self.tx, 0, self.history_age)?;
-        for key in keys {
-            let mut latest = Latest::load(writing.tx, &key)?.ok_or_else(inconsistent)?;
+        for key in &keys {
+            let mut latest = Latest::load(writing.tx, key)?.ok_or_else(inconsistent)?;
             let facts = latest.facts.as_mut().filter(|it| it.lease == lease.id);
             // The lease is gone, and needs no count of what it still has.
             facts.ok_or_else(inconsistent)?.lease = 0;
-            rows::detach(writing.tx, lease.id, &key);
-            writing.delete(key, latest)?;
+            rows::detach(writing.tx, lease.id, key);
+            writing.delete(key.clone(), latest)?;
         }
         self.pace.count(writing.finish());
-        Ok(())
+        Ok(keys)
     }
 }
 

@@ -173,7 +173,7 @@ impl Connection {
         }
         if call.uri().path() == "/v3electionpb.Election/Observe" {
             let election = Election::new(self.clone(), Metadata::of(call.headers()));
-            return Box::pin(election.observe(call.into_body(), to)).await;
+            return Box::pin(election.observe(call, to)).await;
         }
         let answer = tokio::select! {
             biased;

@@ -116,16 +116,20 @@ impl Election {
     }
 
     /// Tells who leads, and again whenever that or its value has changed.
-    pub async fn observe(self, body: RecvStream, to: Responder) {
+    pub async fn observe(self, call: http::Request<RecvStream>, to: Responder) {
         let Some(mut outgoing) = Outgoing::begin(to, &self.connection.tables) else { return };
-        if let Err(status) = self.tell_leaders(body, &mut outgoing).await {
+        if let Err(status) = self.tell_leaders(call, &mut outgoing).await {
             outgoing.end(status);
         }
     }
 
-    async fn tell_leaders(&self, body: RecvStream, to: &mut Outgoing) -> Result<(), Status> {
+    async fn tell_leaders(
+        &self,
+        call: http::Request<RecvStream>,
+        to: &mut Outgoing,
+    ) -> Result<(), Status> {
         let Connection { api, quota, .. } = &*self.connection;
-        let (message, _memory) = self.connection.receive(body, grpc::MESSAGE_BYTES_MAX).await?;
+        let (message, _memory) = self.connection.receive(call, grpc::MESSAGE_BYTES_MAX).await?;
         let (LeaderRequest { name }, mut told) = (decode(message)?, 0);
         loop {
             let change = async {

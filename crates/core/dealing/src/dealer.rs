@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use paxos::{AcceptorId, KeyCheck, Quorums, Share, Sharing, SiteKeys, Tag};
+use paxos::{AcceptorId, AcceptorSet, Handle, KeyCheck, Quorums, Share, Sharing, SiteKeys, Tag};
 
 use crate::entry::SEED_BYTES;
 use crate::keys::{Keys, SEAL_BYTES};
@@ -85,13 +85,19 @@ impl Dealer {
 
     /// Every acceptor's share, by acceptor index. No share's body keeps another's memory alive.
     pub fn deal(&self, entry: &Entry) -> Vec<Share> {
-        self.deal_to(entry, &Vec::from_iter(self.quorums.acceptor_ids()))
+        self.deal_beside(entry, &[])
+    }
+
+    /// The same, but a fragment that was spread is only named. `spread` has each value's handle, and the
+    /// numbers that were sent theirs.
+    pub fn deal_beside(&self, entry: &Entry, spread: &[(Handle, AcceptorSet)]) -> Vec<Share> {
+        self.deal_to(entry, &Vec::from_iter(self.quorums.acceptor_ids()), spread)
     }
 
     /// The share that [`deal`](Self::deal) gives this acceptor, without the work for the others.
     pub fn deal_one(&self, entry: &Entry, number: AcceptorId) -> Share {
         assert!(self.is_share_number(number), "there is no acceptor {number}");
-        self.deal_to(entry, &[number]).remove(0)
+        self.deal_to(entry, &[number], &[]).remove(0)
     }
 
     /// It deals only values that were sealed by this.
@@ -130,13 +136,18 @@ impl Dealer {
         self.quorums.threshold().try_into().expect("at most 255 acceptors")
     }
 
-    fn deal_to(&self, entry: &Entry, numbers: &[AcceptorId]) -> Vec<Share> {
+    fn deal_to(
+        &self,
+        entry: &Entry,
+        numbers: &[AcceptorId],
+        spread: &[(Handle, AcceptorSet)],
+    ) -> Vec<Share> {
         let dealing = Dealing::new(self, self.keys(&entry.seed, entry.tag), entry.batch.expose());
         let share = |(&number, fragments)| Share {
             fragments,
             ..Share::new(entry.tag, number, dealing.body(number))
         };
-        numbers.iter().zip(self.deal_values(&entry.values, numbers)).map(share).collect()
+        numbers.iter().zip(self.deal_or_name(&entry.values, numbers, spread)).map(share).collect()
     }
 }
 

@@ -15,8 +15,9 @@ use std::ops::{Range, RangeInclusive};
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use bytes::{Buf, BufMut, Bytes};
-use paxos::{Quorums, Sharing};
+use paxos::{Handle, Quorums, Sharing};
 use rand::CryptoRng;
+use siphasher::sip128::SipHasher24;
 use zeroize::ZeroizeOnDrop;
 
 use crate::keys::SEAL_BYTES;
@@ -184,6 +185,15 @@ impl Sealed {
     /// [That of its key](ValueKey::fingerprint).
     pub fn fingerprint(&self) -> Option<u32> {
         Some(self.parts()?.fingerprint)
+    }
+
+    /// Any keeper that has the value can tell its handle, so none is stored or passed on with it.
+    ///
+    /// The last authenticator is 128 bits that pass for random, since every value has its own key. It
+    /// keys a pseudorandom function, so that no acceptor is shown bytes of another's fragment.
+    pub fn handle(&self) -> Handle {
+        let seal = self.0.last_chunk::<SEAL_BYTES>().unwrap_or(&[0; SEAL_BYTES]);
+        Handle(SipHasher24::new_with_key(seal).hash(b"handle").as_bytes())
     }
 
     /// Whether it says that `sealer` sealed it under `key`.

@@ -8,7 +8,7 @@
 use aws_lc_rs::aead::Aad;
 use aws_lc_rs::hmac;
 use bytes::Bytes;
-use paxos::{AcceptorId, Address, Fragment};
+use paxos::{AcceptorId, AcceptorSet, Address, Fragment, Handle, Piece};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
@@ -92,31 +92,60 @@ impl Dealer {
     /// For each of `numbers`, its fragment of each value: the same bytes every time. A fragment
     /// shares its memory with its value, or with the others of its number.
     pub fn deal_values(&self, values: &[Value], numbers: &[AcceptorId]) -> Vec<Vec<Fragment>> {
+        self.deal_or_name(values, numbers, &[])
+    }
+
+    /// The same fragments, of values that have no address yet.
+    pub fn deal_pieces(&self, values: &[Sealed], numbers: &[AcceptorId]) -> Vec<Vec<Piece>> {
+        let placed = |it: &Sealed| Value { address: Address::default(), body: it.clone() };
+        let dealt = self.deal_values(&Vec::from_iter(values.iter().map(placed)), numbers);
+        let handles = Vec::from_iter(values.iter().map(Sealed::handle));
+        let piece = |(it, &handle): (Fragment, _)| Piece { handle, body: it.body };
+        dealt.into_iter().map(|it| it.into_iter().zip(&handles).map(piece).collect()).collect()
+    }
+
+    /// See [`Dealer::deal_beside`] for `spread`.
+    pub(crate) fn deal_or_name(
+        &self,
+        values: &[Value],
+        numbers: &[AcceptorId],
+        spread: &[(Handle, AcceptorSet)],
+    ) -> Vec<Vec<Fragment>> {
         if values.is_empty() {
             return vec![Vec::new(); numbers.len()];
         }
         let length = |value: &Value| self.fragment_bytes(value.body.len());
-        let total = values.iter().map(length).sum();
+        let name = |at: usize, x: u8| {
+            spread.get(at).filter(|(_, to)| to.contains(AcceptorId(x))).map(|(handle, _)| *handle)
+        };
         let output = |&number: &AcceptorId| {
             assert!(self.is_share_number(number), "there is no acceptor {number}");
             let (x, is_stripe) = (number.0, self.stripes().contains(&number.0));
             let weights = (!is_stripe).then(|| weights(self.anchors(), x));
-            Output { x, weights, made: Vec::with_capacity(if is_stripe { 0 } else { total }) }
+            let due = (0..values.len()).filter(|&at| !is_stripe && name(at, x).is_none());
+            Output { x, weights, made: Vec::with_capacity(due.map(|at| length(&values[at])).sum()) }
         };
         let mut outputs = Vec::from_iter(numbers.iter().map(output));
 
         // A value at a time, so that it is read from memory only once.
         let mut noise = Vec::new();
-        for value in values {
+        for (at, value) in values.iter().enumerate() {
+            let mut due = outputs.iter_mut().filter(|it| name(at, it.x).is_none()).peekable();
+            if due.peek().is_none() {
+                continue;
+            }
             let anchors = self.anchors_of(&value.body, &mut noise);
-            for Output { weights, made, .. } in &mut outputs {
+            for Output { weights, made, .. } in due {
                 weights.iter().for_each(|weights| add_up(weights, anchors.clone(), made));
             }
         }
 
         let fragments_of = |Output { x, weights, made }| {
             let mut made = Bytes::from(made);
-            let cut = |value: &Value| {
+            let cut = |(at, value): (usize, &Value)| {
+                if let Some(handle) = name(at, x) {
+                    return Fragment::named(value.address, handle);
+                }
                 let (sealed, length) = (&value.body.0, length(value));
                 let body = match weights {
                     Some(_) => made.split_to(length),
@@ -125,9 +154,9 @@ impl Dealer {
                         sealed.slice(end - length..end)
                     }
                 };
-                Fragment { address: value.address, body }
+                Fragment::new(value.address, body)
             };
-            values.iter().map(cut).collect()
+            values.iter().enumerate().map(cut).collect()
         };
         outputs.into_iter().map(fragments_of).collect()
     }

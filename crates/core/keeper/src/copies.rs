@@ -53,7 +53,7 @@ impl Copies {
         log: &mut Log,
         settings: &Settings,
     ) -> Option<Appended> {
-        let Append { ballot, sent_at, committed, first, entries } = append;
+        let Append { ballot, sent_at, committed, first, entries, .. } = append;
         if ballot < self.latest.ballot {
             return None;
         } else if ballot > self.latest.ballot {

@@ -154,7 +154,7 @@ impl Followers {
             if follower.inflights.next() < trim {
                 let retained_log = self.retained_log.get_or_insert_with(|| RetainedLog::new(log));
                 let trim = retained_log.grant(id, log, now + settings.timing().stall);
-                out.send(id, Message::Feed(Feed { subscription, trim, entries: Vec::new() }));
+                out.send(id, feed(subscription, trim, Vec::new()));
                 return false;
             }
             if let Some(retained_log) = &mut self.retained_log
@@ -269,7 +269,7 @@ impl Follower {
             self.last = Some((end, now));
             self.unacknowledged.push_back((end, now));
             self.inflights.sent(end, entries.iter().map(weight).sum(), now);
-            out.send(id, Message::Feed(Feed { subscription: self.subscription, trim, entries }));
+            out.send(id, feed(self.subscription, trim, entries));
         }
     }
 }
@@ -445,6 +445,10 @@ impl Subscription {
         self.bypassed.take_if(|_| now >= self.bypass_until);
         relay.filter(|_| now >= self.bypass_until)
     }
+}
+
+fn feed(subscription: u64, trim: Slot, entries: Vec<Entry>) -> Message {
+    Message::Feed(Feed { subscription, trim, entries, handles: Vec::new() })
 }
 
 /// How much a follower with so much room applies before it says so.

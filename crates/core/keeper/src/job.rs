@@ -7,7 +7,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use dealing::{Entry, Rebuilt, Value, ValueRef};
-use paxos::{AcceptorId, Address, Ballot, Chain, Fragment, KeeperId, MemberId, Share, Slot};
+use paxos::{
+    AcceptorId, Address, Ballot, Chain, Fragment, KeeperId, MemberId, Piece, Rank, Share, Slot,
+};
 use store::gc::Scanned;
 use store::{
     Applier, Compaction, Flusher, FoundValues, Maintainer, Progress, Ran, Snapshot, ValueSearch,
@@ -63,6 +65,8 @@ pub(crate) enum Finished {
     Values(KeeperId, Ask, Range<Address>, Vec<Value>),
     /// The same for its clients, and those that are not here.
     Needed(KeeperId, Ask, Vec<Value>, Vec<ValueRef>),
+    /// Fragments of this keeper's own values, for acceptors of the opening with this rank.
+    Pieces(Rank, Vec<(AcceptorId, Vec<Piece>)>),
     Term(Ballot, TermResult),
 }
 

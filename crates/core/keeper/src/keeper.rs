@@ -15,8 +15,8 @@ use bytes::Bytes;
 use dealing::Dealer;
 use membership::Desired;
 use paxos::{
-    AcceptorId, Election, KeeperId, MemberId, Opening, Reply, Request, Score, Signed, Slot,
-    Unverified,
+    AcceptorId, AcceptorSet, Election, KeeperId, MemberId, Opening, Reply, Request, Score, Signed,
+    Slot, Unverified,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -39,6 +39,7 @@ use crate::progress::Progress;
 use crate::ranking::{Limits, Probe, Relay, Scorer};
 use crate::repair::{CatchUpRate, NeedFetcher, ValueFetcher, ValueServer};
 use crate::settings::Settings;
+use crate::spread::{Arrivals, Reach, RecentValues, Spreader};
 use crate::status::Offence;
 use crate::streak::Streak;
 use crate::term::{self, Context, Term};
@@ -110,6 +111,9 @@ impl Keeper {
             log: Log::new(store, now),
             copies: Copies::default(),
             writes: Writes::new(incarnation, &settings.tuning),
+            spreader: Spreader::default(),
+            recent_values: RecentValues::new(&settings),
+            arrivals: Arrivals::default(),
             refusals: Refusals::default(),
             reads: Reads::new(rng.next_u64()),
             peers: Peers::new(&settings),
@@ -223,7 +227,14 @@ impl Keeper {
             }
             Input::KeeperReconnected(to) => self.out.send(to, Message::Reconnected),
             Input::FromKeeper(from, _) if self.members.reassigned.contains(&from) => {}
-            Input::FromKeeper(from, message) => self.handle_message(from, message, now),
+            Input::FromKeeper(from, message) => {
+                let Self { arrivals, recent_values, settings, out, .. } = self;
+                for (from, whole) in
+                    arrivals.handle((from, message), recent_values, settings, now, out)
+                {
+                    self.handle_message(from, whole, now);
+                }
+            }
             Input::Done(done) => {
                 self.probe.end_job(&done, now);
                 match done.result {
@@ -258,7 +269,7 @@ impl Keeper {
             match output {
                 Output::Run(job) => self.probe.begin_job(job),
                 Output::Wrote(_, result) => self.refusals.note(result, now),
-                Output::ToAcceptor(_, Request::Probe(_)) => {}
+                Output::ToAcceptor(_, Request::Probe(_) | Request::Spread(..)) => {}
                 Output::ToAcceptor(_, request) => request.visit_bulk(&mut count),
                 // Providers see the sum, so the sizes of requests, replies and reads stay out of it.
                 Output::ToKeeper(
@@ -268,6 +279,9 @@ impl Keeper {
                 _ => {}
             }
             self.scorer.count_sent(bytes);
+            if let Output::ToKeeper(to, message) = output {
+                self.recent_values.name(*to, message, now);
+            }
         }
         outputs
     }
@@ -304,12 +318,15 @@ impl Keeper {
         let may_take_over = !self.retired && self.may_lead();
         match (message, &mut self.term) {
             (Message::Heartbeat(heartbeat), _) => self.handle_heartbeat(from, *heartbeat, now),
-            (Message::Submit { ballot, writes }, Some(term))
+            (Message::Submit { ballot, writes, audience }, Some(term))
                 if term.lead() == Lead { ballot, serving: true, closing: false } =>
             {
+                if from != self.settings.id {
+                    self.recent_values.note_writes(&writes, *audience, &self.settings, now);
+                }
                 term.handle_submit(from, writes, context!(self, now));
             }
-            (Message::Submit { ballot, writes }, _) => {
+            (Message::Submit { ballot, writes, .. }, _) => {
                 term::hand_back(from, ballot, writes, &mut self.out);
             }
             (Message::Outcomes(ballot, outcomes), _) => {
@@ -320,6 +337,10 @@ impl Keeper {
             (Message::Taken(ballot, request_ids, wait), _) => {
                 self.writes.handle_taken(ballot, &request_ids, wait, now);
             }
+            (Message::Lacks(handles), _) => {
+                self.recent_values.supply_keeper(from, handles, &mut self.out)
+            }
+            (Message::Late(at), _) => self.spreader.handle_late(at, &self.settings, now),
             (Message::Reconnected, _) => {
                 self.writes.expect_losses(from, now + self.settings.tuning.election_timeout);
             }
@@ -379,7 +400,7 @@ impl Keeper {
             }
             (Message::AskReadIndex { .. } | Message::Appended(_) | Message::Synced(_), None)
             | (Message::Feed(_) | Message::Fed { .. }, Some(_))
-            | (Message::TakeOver(_) | Message::Fetched(..), _) => {}
+            | (Message::TakeOver(_) | Message::Fetched(..) | Message::Spread(..), _) => {}
         }
     }
 
@@ -423,7 +444,12 @@ impl Keeper {
             (Finished::Term(ballot, finished), Some(term)) if term.lead().ballot == ballot => {
                 term.finish(finished, context!(self, now));
             }
-            (Finished::Term(..) | Finished::Probe, _) => {}
+            (Finished::Pieces(rank, each), _) if rank == self.members.rank() => {
+                for (number, pieces) in each {
+                    self.out.request(number, Request::Spread(number, pieces));
+                }
+            }
+            (Finished::Term(..) | Finished::Pieces(..) | Finished::Probe, _) => {}
         }
     }
 
@@ -482,9 +508,17 @@ impl Keeper {
         if serving.is_some() {
             self.lost_acceptors = LostAcceptors::default();
         }
-        let is_cut_off = !quorums.acceptor_ids().any(|id| self.election.is_answering(id, now));
+        let answering = quorums.acceptor_ids().filter(|&id| self.election.is_answering(id, now));
+        let (answering, rank) = (AcceptorSet::from_iter(answering), self.members.rank());
+        let is_cut_off = answering.is_empty();
         let Self { log, peers, settings, out, .. } = self;
-        self.writes.poll(serving, log, settings, now, out);
+        let writes = self.writes.poll(serving, log, settings, now, out);
+        if let Some((leader, ballot)) = serving.filter(|_| !writes.is_empty()) {
+            let (reach, recent) = (Reach { peers, rank, answering }, &mut self.recent_values);
+            self.spreader.submit((leader, ballot, writes), &reach, recent, settings, now, out);
+        }
+        self.spreader.poll(settings, now, out);
+        self.recent_values.expire(now);
         if self
             .writes
             .first_deadline()
@@ -535,6 +569,7 @@ impl Keeper {
         let heartbeat = Heartbeat {
             lead: self.term.as_ref().map(Term::lead),
             backup: self.term.as_ref().and_then(Term::backup),
+            invited: self.term.as_ref().map(Term::invited).unwrap_or_default(),
             trim: self.log.committed().start(),
             committed: self.log.committed().end(),
             committed_bytes: self.log.committed_bytes() + self.value_fetcher.received_bytes(),

@@ -34,6 +34,7 @@ mod ranking;
 mod repair;
 mod retained_log;
 mod settings;
+mod spread;
 mod status;
 mod streak;
 mod term;

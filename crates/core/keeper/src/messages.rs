@@ -10,7 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use dealing::{Entry, Value, ValueRef};
 use paxos::{
-    AcceptorSet, Address, Addresses, Ballot, Chain, DealingId, KeeperId, KeyCheck, Score, Slot, Tag,
+    AcceptorId, AcceptorSet, Address, Addresses, Ballot, Chain, DealingId, Handle, KeeperId,
+    KeyCheck, Piece, Rank, Score, Slot, Tag,
 };
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,7 @@ pub enum Message {
     Submit {
         ballot: Ballot,
         writes: Vec<Write>,
+        audience: Box<Audience>,
     },
     /// What the term of this ballot did with writes that were submitted to it.
     Outcomes(Ballot, Vec<(RequestId, Outcome)>),
@@ -62,6 +64,29 @@ pub enum Message {
     /// Asks for committed values that a request waits for. A leader fetches those that it lacks.
     NeedValues(Ask, Vec<ValueRef>),
     NeededValues(Ask, Vec<Value>),
+    /// Sealed values, for a later [`Append`] or [`Feed`] to name.
+    Spread(Box<Audience>, Vec<Piece>),
+    /// The receiver has named these, and they have not come.
+    Lacks(Vec<Handle>),
+    /// What the receiver spread did not get there in time.
+    Late(Receiver),
+}
+
+/// Who is sent some values by the keeper that took them.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Audience {
+    pub origin: KeeperId,
+    /// The origin is among them. The leader has the values from their commands.
+    pub keepers: Vec<KeeperId>,
+    /// The holders of these share numbers, in the opening of this rank.
+    pub acceptors: AcceptorSet,
+    pub rank: Rank,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Receiver {
+    Keeper(KeeperId),
+    Acceptor(AcceptorId),
 }
 
 /// Names a request for bulk, by when it was first made. It may be repeated at will: only the first
@@ -100,6 +125,8 @@ pub struct Heartbeat {
     pub lead: Option<Lead>,
     /// The standby to which it sends its entries first, if it leads.
     pub backup: Option<KeeperId>,
+    /// If it leads: its opening, and the acceptors that other keepers may send fragments to.
+    pub invited: (Rank, AcceptorSet),
     pub trim: Slot,
     pub committed: Slot,
     /// All that it has committed or fetched since it started.
@@ -157,6 +184,8 @@ pub struct Write {
     pub request_id: RequestId,
     /// A former leader may have dealt its values, in a slot that was lost.
     pub is_resent: bool,
+    /// The version of the membership whose acceptors were sent its fragments, if any were.
+    pub spread_under: Option<u64>,
     #[serde(skip)]
     pub command: Bytes,
 }
@@ -194,6 +223,8 @@ pub struct Feed {
     pub subscription: u64,
     pub trim: Slot,
     pub entries: Vec<Entry>,
+    /// See [`Append::handles`].
+    pub handles: Vec<Handle>,
 }
 
 /// The end of a log. The last dealing tells it from every other log of that length.
@@ -214,6 +245,8 @@ pub struct Append {
     /// Where `entries` begin. Every uncommitted slot below it has been sent before.
     pub first: Slot,
     pub entries: Vec<Entry>,
+    /// One for each value that has no body, in order. There are none except on the link.
+    pub handles: Vec<Handle>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -243,7 +276,22 @@ impl Position {
     }
 }
 
+impl Audience {
+    pub(crate) fn of(origin: KeeperId) -> Self {
+        Self { origin, keepers: vec![origin], ..Self::default() }
+    }
+}
+
 impl Message {
+    /// The entries whose values may be named instead of sent, and the handles of those that are.
+    pub(crate) fn entries_mut(&mut self) -> Option<(&mut Vec<Entry>, &mut Vec<Handle>)> {
+        match self {
+            Self::Append(Append { entries, handles, .. })
+            | Self::Feed(Feed { entries, handles, .. }) => Some((entries, handles)),
+            _ => None,
+        }
+    }
+
     /// Whether it may hold megabytes, which heartbeats and short replies must not wait behind.
     pub fn is_bulk(&self) -> bool {
         match self {
@@ -279,6 +327,12 @@ impl Refusal {
 }
 
 impl Write {
+    /// Whether an acceptor may have fragments of its values that the log of a leader with this
+    /// `version` of the membership would not account for. A provider could then come by a third number.
+    pub(crate) fn needs_fresh_keys(&self, version: u64) -> bool {
+        self.is_resent || self.spread_under.is_some_and(|it| it != version)
+    }
+
     /// What holding this write costs, so that a flood of tiny ones is bounded too.
     pub(crate) fn weight(&self) -> usize {
         self.command.len() + 512
@@ -302,7 +356,10 @@ impl wire::Message for Message {
             | Self::Append(Append { entries, .. })
             | Self::Fetched(_, entries) => entries.visit_bulk(visit),
             Self::Values(.., values) | Self::NeededValues(_, values) => values.visit_bulk(visit),
+            Self::Spread(_, pieces) => pieces.visit_bulk(visit),
             Self::Heartbeat(_)
+            | Self::Lacks(_)
+            | Self::Late(_)
             | Self::AskValues(..)
             | Self::NeedValues(..)
             | Self::Fed { .. }

@@ -204,6 +204,7 @@ impl Acceptor {
             Request::Release(_, release) => self.handle_release(release),
             Request::Repair(_, shares) => self.handle_repair(shares),
             Request::Retire(opening) => self.handle_retire(*opening),
+            Request::Spread(..) => Effect::Send(Reply::Lost(self.session())),
         }
     }
 
@@ -490,6 +491,7 @@ impl Acceptor {
 
 fn is_sound(share: &Share) -> bool {
     share.is_intact()
+        && share.fragments.iter().all(|it| it.handle.is_none())
         && share.fragments.is_sorted_by(|a, b| a.address < b.address)
         && share.fragments.iter().all(|it| it.address.slot == share.tag.slot)
 }

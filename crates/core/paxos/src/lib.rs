@@ -30,6 +30,7 @@ mod share;
 mod sightings;
 mod signed;
 mod site_keys;
+pub mod spread;
 mod statements;
 
 pub use acceptor::Acceptor;
@@ -48,7 +49,7 @@ pub use page_size::PageSize;
 pub use quorums::{QuorumError, Quorums};
 pub use room::Room;
 pub use score::{Ability, Reading, Score};
-pub use share::{Fragment, Share, Sharing, Tag};
+pub use share::{Fragment, Handle, Piece, Share, Sharing, Tag};
 pub use sightings::Sightings;
 #[cfg(feature = "test-key")]
 pub use signed::TestKey;

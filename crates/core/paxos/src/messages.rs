@@ -14,12 +14,15 @@ use crate::address::{Address, Addresses};
 use crate::hard_state::Displaced;
 use crate::ids::{AcceptorId, Ballot, Incarnation, Round, Slot};
 use crate::score::Score;
-use crate::share::{Fragment, Share};
+use crate::share::{Fragment, Handle, Piece, Share};
 use crate::signed::Signed;
 use crate::statements::{Opening, Rank, Watermarks};
 
 /// An acceptor relays the scores of so many keepers, which is far more than a shard has.
 pub const RELAYED_MAX: usize = 16;
+
+/// So many handles fit in a [`Reply::Lacks`].
+pub const LACKED_MAX: usize = 256;
 
 /// One ballot's conversation with one incarnation of an acceptor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -48,6 +51,8 @@ pub enum Request {
     FetchFragments(Session, Addresses),
     Backfill(Session, Backfill),
     Release(Session, Release),
+    /// Fragments of this share number, from any keeper, for the [`Joiner`](crate::spread::Joiner).
+    Spread(AcceptorId, Vec<Piece>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -77,6 +82,8 @@ pub enum Reply {
     /// The acceptor restarted, or missed a message: the session must be opened anew.
     Lost(Session),
     Fragments(Session, Fragments),
+    /// An Accept waits for the fragments with these handles.
+    Lacks(Session, #[serde(deserialize_with = "wire::at_most::<LACKED_MAX, _, _>")] Vec<Handle>),
 }
 
 /// Measures the link, and asks whether there is a leader. It disturbs none.
@@ -230,6 +237,7 @@ impl wire::Message for Request {
                 shares.visit_bulk(visit);
             }
             Self::Backfill(_, backfill) => backfill.fragments.visit_bulk(visit),
+            Self::Spread(_, pieces) => pieces.visit_bulk(visit),
             Self::Probe(probe) => visit(&mut probe.padding),
             _ => {}
         }

@@ -47,8 +47,34 @@ pub struct Share {
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Fragment {
     pub address: Address,
+    /// In place of a body that was [spread](crate::spread). No share is stored with one.
+    pub handle: Option<Handle>,
     #[serde(skip)]
     pub body: Bytes,
+}
+
+/// Names one sealed value before it has an address. It looks random, and no two values have the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Handle(pub [u8; 16]);
+
+/// A fragment on its way to an acceptor, or a sealed value on its way to a keeper. It has no address yet.
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Piece {
+    pub handle: Handle,
+    #[serde(skip)]
+    pub body: Bytes,
+}
+
+impl wire::Message for Piece {
+    fn visit_bulk(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
+        visit(&mut self.body);
+    }
+}
+
+impl fmt::Debug for Piece {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "piece of {} bytes", self.body.len())
+    }
 }
 
 impl FromStr for Sharing {
@@ -103,6 +129,14 @@ impl Share {
 impl Fragment {
     /// What it takes besides its body, at most.
     pub const OVERHEAD_BYTES: usize = 64;
+
+    pub fn new(address: Address, body: Bytes) -> Self {
+        Self { address, handle: None, body }
+    }
+
+    pub fn named(address: Address, handle: Handle) -> Self {
+        Self { address, handle: Some(handle), body: Bytes::new() }
+    }
 
     pub fn weight(&self) -> usize {
         self.body.len() + Self::OVERHEAD_BYTES

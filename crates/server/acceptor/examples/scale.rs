@@ -81,7 +81,7 @@ impl Node {
             Accept { opening, watermarks, first: self.end, shares: Vec::new() },
         ))?;
         for slots in self.requests() {
-            let fragment = |address| Fragment { address, body: Bytes::from_static(b"x") };
+            let fragment = |address| Fragment::new(address, Bytes::from_static(b"x"));
             let fragments = addresses(slots.clone()).map(fragment).collect();
             self.ask(Request::Backfill(
                 SESSION,

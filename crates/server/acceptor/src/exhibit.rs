@@ -74,7 +74,7 @@ fn fragment_exhibits(bytes: &Bytes) -> impl Iterator<Item = (usize, Exhibit)> {
         let length = body.len();
         let exhibit = match piece.kind {
             values::PieceKind::Framing => Exhibit::Framing,
-            values::PieceKind::Payload(address) => Exhibit::Fragment(Fragment { address, body }),
+            values::PieceKind::Payload(address) => Exhibit::Fragment(Fragment::new(address, body)),
             values::PieceKind::Other => Exhibit::Other(body),
         };
         (length, exhibit)

@@ -9,6 +9,8 @@
 //!                       scrubber
 //! ```
 //!
+//! In front of the rules, a [`Joiner`] completes each Accept with the fragments that it names.
+//!
 //! A shard is opened if it has a folder, the file lists it, or a keeper calls about it. Once it has
 //! moved away it stays open, with the opening that says so, to send stale keepers onward. If a write
 //! finds the disk full, the shard is closed, and opened again when a keeper next calls.
@@ -26,6 +28,8 @@ use config::Cluster;
 use net::{Identity, Topic};
 use parking_lot::Mutex;
 use paxos::acceptor::{DiskHealth, Effect, Seat};
+use paxos::leader::Timing;
+use paxos::spread::Joiner;
 use paxos::{
     Acceptor, Ballot, Incarnation, Incoming, MemberId, Opening, Reply, Request, ShardId, Sharing,
     Signed,
@@ -51,6 +55,8 @@ const SPACE_INTERVAL: Duration = Duration::from_secs(1);
 
 struct Server {
     member: MemberId,
+    /// Locked before the rules, and for as long, so that they see Accepts in order.
+    joiner: Mutex<Joiner<net::Sender<Reply>>>,
     rules: Mutex<Acceptor>,
     started: Instant,
     share_reader: ShareReader,
@@ -251,6 +257,7 @@ impl Host {
             reserve_bytes: tuning.reserve_bytes,
             quota_bytes: tuning.quota_bytes,
         };
+        let timing = Timing::for_election_timeout(tuning.election_timeout);
         let disk = RealDisk::open(&folder).map_err(crate::Error::from)?;
         let disk = Arc::new(disk.with_account(self.account.clone()));
         let to_open = disk.clone();
@@ -291,6 +298,7 @@ impl Host {
         let (ballots, _running) = (Mutex::default(), [scrubbing, collecting]);
         Ok(Server {
             member,
+            joiner: Mutex::new(Joiner::new(seat.number, timing)),
             rules,
             started,
             share_reader,
@@ -311,10 +319,17 @@ fn is_locked(error: &anyhow::Error) -> bool {
 }
 
 impl Server {
-    fn handle(&self, keeper: &Arc<str>, mut request: Request, replies: &net::Sender<Reply>) {
+    fn handle(&self, keeper: &Arc<str>, request: Request, replies: &net::Sender<Reply>) {
         if let Request::Prepare(prepare) = &request {
             self.ballots.lock().insert(keeper.clone(), *prepare.ballot.unverified());
         }
+        let mut joiner = self.joiner.lock();
+        let joined = joiner.handle(replies.clone(), request, self.started.elapsed());
+        joined.replies.into_iter().for_each(|(to, reply)| to.send(reply));
+        joined.requests.into_iter().for_each(|(from, request)| self.decide(request, &from));
+    }
+
+    fn decide(&self, mut request: Request, replies: &net::Sender<Reply>) {
         let mut rules = self.rules.lock();
         let queued_bytes = self.queued_bytes.load(Ordering::Relaxed);
         // Dropped before the rules see it, a request is merely lost, and the leader will notice.

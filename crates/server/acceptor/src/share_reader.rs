@@ -381,7 +381,7 @@ fn may_hold_up_reads(accept: &Accept, rules: &Acceptor) -> bool {
 }
 
 fn fragment((address, body): (Address, Bytes)) -> Fragment {
-    Fragment { address, body }
+    Fragment::new(address, body)
 }
 
 pub(crate) fn fragment_bytes(fragments: &[Fragment]) -> u64 {

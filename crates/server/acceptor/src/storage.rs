@@ -216,7 +216,7 @@ impl Storage {
                 for share in shares {
                     let end = self.log.span().end + self.unwritten.len() as u64;
                     assert_eq!(share.tag.slot.0, end, "the log is contiguous");
-                    for Fragment { address, body } in &share.fragments {
+                    for Fragment { address, body, .. } in &share.fragments {
                         self.new_fragments.append(*address, &[body])?;
                         self.appended_bytes += body.len() as u64;
                     }
@@ -257,7 +257,7 @@ impl Storage {
         // Damage that is found from now on is reported anew.
         self.share_reader.note_complete(slots);
         let absent = self.share_reader.fragments.absent(&addresses)?;
-        for Fragment { address, body } in fragments {
+        for Fragment { address, body, .. } in fragments {
             if absent.binary_search(address).is_ok() {
                 self.old_fragments.append(*address, &[body])?;
             }

@@ -94,7 +94,9 @@ impl Links {
         let links = &self.keepers[&place];
         match message {
             _ if message.is_bulk() => links.bulk.send(message),
-            Message::Append(_) | Message::Fetched(..) => links.backup.send(message),
+            Message::Append(_) | Message::Fetched(..) | Message::Spread(..) => {
+                links.backup.send(message)
+            }
             _ => links.urgent.send(message),
         }
     }

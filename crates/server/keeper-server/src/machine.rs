@@ -180,6 +180,12 @@ impl<M: StateMachine> StateMachine for Configured<M> {
         client_of(command)
     }
 
+    fn visit_values(&self, command: &Bytes, visit: &mut dyn FnMut(dealing::Sealed)) {
+        if command[0] == EXECUTE {
+            self.0.visit_values(&command.slice(HEADER_BYTES..), visit);
+        }
+    }
+
     fn prepare(&self, commands: &[Bytes], transaction: &mut Transaction) -> Result<()> {
         let theirs = commands.iter().filter(|command| command[0] == EXECUTE);
         self.0.prepare(&Vec::from_iter(theirs.map(|it| it.slice(HEADER_BYTES..))), transaction)

@@ -75,9 +75,11 @@ impl ReplyQuota {
                 true
             }
             Reply::Confirmed(_, confirmed) => confirmed.damaged.len() > DAMAGED_RANGES_MAX,
-            Reply::Probed(_) | Reply::Accepted { .. } | Reply::Outbid { .. } | Reply::Lost(_) => {
-                false
-            }
+            Reply::Probed(_)
+            | Reply::Accepted { .. }
+            | Reply::Outbid { .. }
+            | Reply::Lost(_)
+            | Reply::Lacks(..) => false,
         };
         let is_page = matches!(&reply, Reply::Fragments(_, it)
             if it.fragments.iter().map(Fragment::weight).sum::<usize>() <= FRAGMENTS_BYTES_MAX);

@@ -209,6 +209,10 @@ impl StateMachine for Records {
         })
     }
 
+    fn visit_values(&self, command: &Bytes, visit: &mut dyn FnMut(dealing::Sealed)) {
+        sealing::visit_likely_values(command.clone(), visit);
+    }
+
     fn prepare(&self, commands: &[Bytes], tx: &mut Transaction) -> Result<(), store::Error> {
         let mut keys = Vec::new();
         for (request, _) in commands.iter().cloned().flat_map(Request::parse) {

@@ -132,6 +132,19 @@ impl SealedFrom {
     }
 }
 
+/// Of a transaction, only those that it stores if its comparisons hold.
+pub(crate) fn visit_likely_values(command: Bytes, visit: &mut dyn FnMut(Sealed)) {
+    let Ok((mut request, sealed_from)) = Request::parse(command) else { return };
+    if let Request::Txn(txn) = &mut request {
+        txn.failure.clear();
+    }
+    request.visit_puts(&mut |put| {
+        if let Ok(Payload::Sealed(_, sealed)) = sealed_from.value_of(put) {
+            visit(sealed);
+        }
+    });
+}
+
 fn visit_puts_of(txn: &mut TxnRequest, visit: &mut impl FnMut(&mut PutRequest)) {
     for operation in txn.success.iter_mut().chain(&mut txn.failure).flat_map(|it| &mut it.request) {
         match operation {

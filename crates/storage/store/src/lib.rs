@@ -133,6 +133,9 @@ pub trait StateMachine: Send + Sync + 'static {
         0
     }
 
+    /// Shows the sealed values that `command` is likely to store, so that they can be sent ahead.
+    fn visit_values(&self, _command: &Bytes, _visit: &mut dyn FnMut(dealing::Sealed)) {}
+
     /// Is shown commands before they are executed, to [prefetch](Transaction::prefetch) what they
     /// will read. It is called beside `execute`, with a transaction that lacks the latest writes.
     fn prepare(&self, _commands: &[Bytes], _tx: &mut Transaction) -> Result<()> {

@@ -7,7 +7,9 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use dealing::Entry;
-use keeper::messages::{Feed, Follow, Heartbeat, Lead, Message, Outcome, ReadIndex, Write};
+use keeper::messages::{
+    Feed, Follow, Heartbeat, Lead, Message, Outcome, ReadIndex, Receiver, Write,
+};
 use keeper::{Bootstrap, Input, Keeper, Output, RequestId, Settings};
 use paxos::{AcceptorId, Ballot, DealingId, KeeperId, Reply, Request, ShardId, Slot};
 use paxos::{Address, messages::Accept};
@@ -73,6 +75,7 @@ pub const KEEPER_MESSAGES: Target = Target {
                 subscription: 1,
                 trim: Slot(0),
                 entries: vec![entry(0, 1, 0, b"")],
+                handles: Vec::new(),
             }),
             Message::ReadIndex(ReadIndex { ask: 1, committed, previous: Some(DealingId(1)) }),
             Message::Outcomes(ballot, vec![(request_id, Outcome::Done("done".into()))]),
@@ -87,14 +90,24 @@ pub const KEEPER_MESSAGES: Target = Target {
         ];
         let submit = Message::Submit {
             ballot,
-            writes: vec![Write { origin: 1, request_id, is_resent: true, command: command() }],
+            writes: vec![Write {
+                origin: 1,
+                request_id,
+                is_resent: true,
+                spread_under: None,
+                command: command(),
+            }],
+            audience: Box::default(),
         };
+        let value = fixture::value(0, 0).body;
+        let piece = paxos::Piece { handle: value.handle(), body: value.as_bytes().clone() };
         let of_values = [
             script[0].clone(),
             Message::Feed(Feed {
                 subscription: 1,
                 trim: Slot(0),
                 entries: vec![entry(0, 1, 0, b"")],
+                handles: Vec::new(),
             }),
             Message::AskValues(
                 Duration::ZERO,
@@ -112,6 +125,9 @@ pub const KEEPER_MESSAGES: Target = Target {
                 store::created_values(&LOG_WITH_VALUES[0]).unwrap(),
             ),
             Message::NeededValues(Duration::ZERO, vec![fixture::value(0, 0)]),
+            Message::Spread(Box::default(), vec![piece.clone()]),
+            Message::Lacks(vec![piece.handle]),
+            Message::Late(Receiver::Keeper(KeeperId(2))),
         ];
         let seed = |script: &[Message]| {
             join(script.iter().cycle().take(STEPS - 6).chain([&submit]).cloned().map(encode))

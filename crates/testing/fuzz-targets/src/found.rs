@@ -78,9 +78,10 @@ fn a_write_submitted_to_a_candidate_does_not_stop_it() {
         origin: 1,
         request_id: RequestId(1),
         is_resent: false,
+        spread_under: None,
         command: Default::default(),
     }];
-    let submit = Message::Submit { ballot: scene.ballot, writes };
+    let submit = Message::Submit { ballot: scene.ballot, writes, audience: Box::default() };
     let mut scene = Scene::new();
     scene.mail = vec![submit; STEPS].into();
     // A commit point that is out of reach keeps it a candidate.
@@ -98,7 +99,8 @@ fn a_refusal_cannot_fill_the_log() {
 #[test]
 fn a_keeper_does_not_start_over_at_the_last_slot_there_is() {
     let mut scene = Scene::new();
-    let feed = Feed { subscription: 0, trim: Slot(u64::MAX), entries: Vec::new() };
+    let feed =
+        Feed { subscription: 0, trim: Slot(u64::MAX), entries: Vec::new(), handles: Vec::new() };
     scene.mail.push_back(Message::Feed(feed));
     scene.play(Some);
     assert!(scene.wrote);

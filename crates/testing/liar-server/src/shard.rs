@@ -11,6 +11,8 @@ use config::Tuning;
 use liar::{Liar, Loot, Outgoing};
 use net::Sender;
 use paxos::acceptor::Seat;
+use paxos::leader::Timing;
+use paxos::spread::Joiner;
 use paxos::{Acceptor, Incarnation, KeeperId, Reply, Request};
 use segments::RealDisk;
 use tokio::runtime::Handle;
@@ -19,6 +21,7 @@ use crate::plots::Plots;
 
 pub struct Shard {
     plots: Plots,
+    joiner: Joiner<(KeeperId, Sender<Reply>)>,
     liar: Liar,
     honest: Acceptor,
     storage: Storage,
@@ -43,7 +46,9 @@ impl Shard {
         let incarnation = Incarnation(rand::random());
         let honest = Acceptor::new(seat, incarnation, hard_state, watermarks, Duration::ZERO);
         let liar = Liar::new(seat, plots.first(), loot.clone(), tuning.election_timeout);
-        Ok(Self { plots: plots.clone(), liar, honest, storage })
+        let joiner =
+            Joiner::new(seat.number, Timing::for_election_timeout(tuning.election_timeout));
+        Ok(Self { plots: plots.clone(), joiner, liar, honest, storage })
     }
 
     pub fn serve(mut self, inbox: Receiver<(KeeperId, Request, Sender<Reply>)>, runtime: &Handle) {
@@ -52,8 +57,13 @@ impl Shard {
             if let Some(plot) = self.plots.poll() {
                 self.liar.change_plot(plot);
             }
-            let mut effects = Vec::new();
+            let (mut requests, mut effects) = (Vec::new(), Vec::new());
             for (from, request, link) in [first].into_iter().chain(inbox.try_iter().take(1000)) {
+                let joined = self.joiner.handle((from, link), request, started.elapsed());
+                joined.replies.into_iter().for_each(|((_, link), reply)| link.send(reply));
+                requests.extend(joined.requests);
+            }
+            for ((from, link), request) in requests {
                 let heard = self.liar.hear(from, request, rng);
                 send(heard.replies, &link, runtime);
                 if let Some(request) = heard.pass_on {

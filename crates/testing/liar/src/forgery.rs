@@ -66,7 +66,7 @@ pub fn share(genuine: &Share, rng: &mut impl Rng) -> Share {
 
 /// `stolen` is a real fragment of any value, share number and shard.
 pub fn fragments(fragments: &mut Vec<Fragment>, stolen: Option<Fragment>, rng: &mut impl Rng) {
-    for Fragment { address, body } in fragments.iter_mut() {
+    for Fragment { address, body, .. } in fragments.iter_mut() {
         let (mut bytes, at) = (body.to_vec(), rng.random_range(0..body.len().max(1)));
         match (rng.random_range(0..8), bytes.get_mut(at)) {
             (0, _) => address.index ^= 1,

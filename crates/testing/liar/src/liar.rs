@@ -124,7 +124,7 @@ impl Liar {
     fn remember(&mut self, request: &Request) {
         let memory = &mut self.memory;
         match request {
-            Request::Probe(_) | Request::Retire(_) => {}
+            Request::Probe(_) | Request::Retire(_) | Request::Spread(..) => {}
             Request::Prepare(prepare) => self.session.ballot = *prepare.ballot.unverified(),
             Request::Confirm(session, _) | Request::Fetch(session, ..) => self.session = *session,
             Request::Repair(session, _)
@@ -269,6 +269,7 @@ impl Liar {
             Request::Probe(_)
             | Request::Repair(..)
             | Request::Retire(_)
+            | Request::Spread(..)
             | Request::FetchFragments(..)
             | Request::Backfill(..)
             | Request::Release(..) => {

@@ -51,7 +51,10 @@ impl Loot {
             Request::Backfill(_, backfill) => piles.watermarks.add(&backfill.watermarks),
             Request::Release(_, release) => piles.watermarks.add(&release.watermarks),
             Request::Probe(probe) => piles.scores.add(&probe.score),
-            Request::Fetch(..) | Request::FetchFragments(..) | Request::Repair(..) => {}
+            Request::Fetch(..)
+            | Request::FetchFragments(..)
+            | Request::Repair(..)
+            | Request::Spread(..) => {}
         }
     }
 }

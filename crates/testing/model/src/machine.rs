@@ -36,7 +36,7 @@ struct Stored {
 
 /// Of the value that `dealing` creates in `slot`.
 pub fn fragment(slot: Slot, dealing: DealingId) -> Fragment {
-    Fragment { address: Address::first_of(slot), body: dealing.0.to_le_bytes().to_vec().into() }
+    Fragment::new(Address::first_of(slot), dealing.0.to_le_bytes().to_vec().into())
 }
 
 pub fn dealing_of(fragment: &Fragment) -> DealingId {

@@ -305,13 +305,13 @@ impl Packet {
                 let rest = Release { range: release.range.end..end, ..release.clone() };
                 Some(Self::Request(*from, *to, Request::Release(*session, rest)))
             }
-            Self::Message(from, to, Message::Feed(feed)) => {
+            Self::Message(from, to, Message::Feed(feed)) if feed.handles.is_empty() => {
                 let entries = feed.entries.split_off(cut(feed.entries.len())?);
-                Some(Self::Message(*from, *to, Message::Feed(Feed { entries, ..*feed })))
+                Some(Self::Message(*from, *to, Message::Feed(Feed { entries, ..feed.clone() })))
             }
-            Self::Message(from, to, Message::Append(append)) => {
+            Self::Message(from, to, Message::Append(append)) if append.handles.is_empty() => {
                 let entries = append.entries.split_off(cut(append.entries.len())?);
-                let rest = Append { first: entries[0].tag.slot, entries, ..*append };
+                let rest = Append { first: entries[0].tag.slot, entries, ..append.clone() };
                 Some(Self::Message(*from, *to, Message::Append(rest)))
             }
             // The leader asks for the rest itself.
@@ -350,6 +350,7 @@ impl fmt::Display for Packet {
 fn describe_request(request: &Request, f: &mut fmt::Formatter<'_>) -> fmt::Result {
     match request {
         Request::Probe(probe) => write!(f, "probe of {} bytes", probe.padding.len()),
+        Request::Spread(_, pieces) => write!(f, "spread {pieces:?}"),
         Request::Retire(opening) => describe_opening(opening, f),
         Request::Prepare(prepare) => {
             write!(f, "prepare {} #{}", prepare.ballot.unverified(), prepare.attempt)
@@ -403,6 +404,7 @@ fn describe_reply(reply: &Reply, f: &mut fmt::Formatter<'_>) -> fmt::Result {
             write!(f, "fetched {shares} of {}..{}", slots.start, slots.end)
         }
         Reply::Outbid { promised } => write!(f, "outbid by {}", promised.unverified()),
+        Reply::Lacks(_, handles) => write!(f, "lacks {} fragments", handles.len()),
         Reply::Lost(session) => write!(f, "lost the session of {}", session.ballot),
     }
 }
@@ -438,7 +440,7 @@ fn describe_opening(signed: &Signed<Opening>, f: &mut fmt::Formatter<'_>) -> fmt
 fn describe_message(message: &Message, f: &mut fmt::Formatter<'_>) -> fmt::Result {
     match message {
         Message::Heartbeat(heartbeat) => write!(f, "{heartbeat:?}"),
-        Message::Submit { ballot, writes } => write!(f, "{} writes for {ballot}", writes.len()),
+        Message::Submit { ballot, writes, .. } => write!(f, "{} writes for {ballot}", writes.len()),
         Message::Outcomes(_, outcomes) => write!(f, "{} outcomes", outcomes.len()),
         Message::AskReadIndex { .. } => write!(f, "asks for a read index"),
         Message::ReadIndex(point) => write!(f, "read index {}", point.committed),
@@ -449,6 +451,9 @@ fn describe_message(message: &Message, f: &mut fmt::Formatter<'_>) -> fmt::Resul
             write!(f, "{} values of {}..{}", values.len(), range.start, range.end)
         }
         Message::Taken(_, writes, _) => write!(f, "has taken {} writes", writes.len()),
+        Message::Spread(_, pieces) => write!(f, "spread {pieces:?}"),
+        Message::Lacks(handles) => write!(f, "lacks {} values", handles.len()),
+        Message::Late(at) => write!(f, "values came late to {at:?}"),
         Message::Reconnected => write!(f, "reconnected"),
         Message::TakeOver(ballot) => write!(f, "take over from {ballot}"),
         Message::Append(Append { ballot, committed, first, entries, .. }) => {

@@ -129,7 +129,8 @@ mod tests {
         let mut queue = Queue::default();
         for (id, (connection, bytes)) in (0..).zip([(0, 1 << 20); 8].into_iter().chain([(1, 99)])) {
             let (request_id, command) = (RequestId(id), vec![0; bytes].into());
-            let write = Write { origin: 0, request_id, is_resent: false, command };
+            let write =
+                Write { origin: 0, request_id, is_resent: false, spread_under: None, command };
             let (arrived_at, deadline) = Default::default();
             queue.insert(Waiting { write, client: CLIENT, connection, arrived_at, deadline });
         }

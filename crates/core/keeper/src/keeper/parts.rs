@@ -20,6 +20,7 @@ use crate::progress::Progress;
 use crate::ranking::{Lack, Limits, Probe, Relay, Scorer};
 use crate::repair::{CatchUpRate, NeedFetcher, ValueFetcher, ValueServer};
 use crate::settings::Settings;
+use crate::spread::{Arrivals, RecentValues, Spreader};
 use crate::streak::Streak;
 use crate::term::Term;
 
@@ -30,6 +31,9 @@ pub struct Keeper {
     pub(super) log: Log,
     pub(super) copies: Copies,
     pub(super) writes: Writes,
+    pub(super) spreader: Spreader,
+    pub(super) recent_values: RecentValues,
+    pub(super) arrivals: Arrivals,
     pub(super) refusals: Refusals,
     pub(super) reads: Reads,
     pub(super) members: Members,
@@ -94,6 +98,7 @@ macro_rules! context {
             settings: &$keeper.settings,
             log: &mut $keeper.log,
             copies: &$keeper.copies,
+            recent_values: &mut $keeper.recent_values,
             peers: &$keeper.peers,
             liars: &mut $keeper.liars,
             catch_up_rate: &$keeper.catch_up_rate,

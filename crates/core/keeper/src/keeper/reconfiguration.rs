@@ -160,6 +160,10 @@ impl Keeper {
             return;
         };
 
+        if term.has_run_from_before_last_step() {
+            return;
+        }
+
         let current = leader.membership();
         let state = term.acceptor(current.incoming_position()).state;
         if state != AcceptorState::Down {

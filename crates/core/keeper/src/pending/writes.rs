@@ -21,7 +21,7 @@ use paxos::{Ballot, DealingId, KeeperId, Slot};
 use super::congestion::Congestion;
 use crate::flow::{Credit, HeldBytes, Overload, Queue, Ticket, Waiting};
 use crate::log::Log;
-use crate::messages::{MESSAGE_BYTES, Message, Outcome, Refusal, RequestId, Wait, Write, fill};
+use crate::messages::{Outcome, Refusal, RequestId, Wait, Write};
 use crate::outbox::{Outbox, Output};
 use crate::settings::Settings;
 use crate::status::Flow;
@@ -121,7 +121,13 @@ impl Writes {
             overload.note_refusal(tuning, now);
             return out.push(Output::Wrote(request_id, Err(Refusal::Busy)));
         }
-        let write = Write { origin: self.origin, request_id, is_resent: false, command };
+        let write = Write {
+            origin: self.origin,
+            request_id,
+            is_resent: false,
+            spread_under: None,
+            command,
+        };
         self.bytes.add(client, write.weight());
         let deadline = now + settings.tuning.request_timeout;
         self.unsent.insert(Waiting { write, client, connection, arrived_at: now, deadline });
@@ -153,7 +159,7 @@ impl Writes {
             return;
         }
         self.latest.was_busy |= matches!(outcome, Outcome::Refused(Refusal::Busy));
-        let waiting = self.take_sent(request_id);
+        let mut waiting = self.take_sent(request_id);
         match outcome {
             Outcome::Done(reply) => {
                 self.congestion.observe(now - waiting.arrived_at, now);
@@ -162,6 +168,7 @@ impl Writes {
             Outcome::Refused(refusal) => self.answer(waiting, Err(refusal), out),
             Outcome::Returned => {
                 self.close(from);
+                waiting.write.is_resent |= waiting.write.spread_under.is_some();
                 self.unsent.insert(waiting);
             }
         }
@@ -208,6 +215,7 @@ impl Writes {
     }
 
     /// Call it before `log` applies what it has committed, or those receipts are missed.
+    /// Returns the writes to submit to `leader`.
     pub fn poll(
         &mut self,
         leader: Option<(KeeperId, Ballot)>,
@@ -215,7 +223,7 @@ impl Writes {
         settings: &Settings,
         now: Duration,
         out: &mut Outbox,
-    ) {
+    ) -> Vec<Write> {
         self.follow_log(log, now, out);
         let mut is_present = false;
         if let Some((keeper, ballot)) = leader.filter(|&(_, ballot)| ballot > self.ended) {
@@ -229,8 +237,8 @@ impl Writes {
             }
         }
         self.latest.credit.fade(now);
+        let writes = if is_present { self.take_due(now) } else { Vec::new() };
         if is_present {
-            self.send(now, out);
             self.refuse_excess(&settings.tuning, now, out);
         } else {
             (self.latest.absent_at, self.latest.overload) = (now, Overload::default());
@@ -242,6 +250,7 @@ impl Writes {
         {
             self.give_up(id, out);
         }
+        writes
     }
 
     /// When the oldest write that waits will be given up on.
@@ -332,8 +341,8 @@ impl Writes {
     }
 
     /// Oldest first, but a client that has spent its part of the credit holds up no other.
-    fn send(&mut self, now: Duration, out: &mut Outbox) {
-        let Recipient { ballot, keeper, unanswered_bytes, credit, .. } = &mut self.latest;
+    fn take_due(&mut self, now: Duration) -> Vec<Write> {
+        let Recipient { ballot, unanswered_bytes, credit, .. } = &mut self.latest;
         let (mut next, mut writes) = (self.unsent.next_of_each(), Vec::new());
         while let Some((id, client)) = next.pop_first() {
             if credit.has_room_for(client) {
@@ -345,11 +354,7 @@ impl Writes {
                 self.sent.insert(id, Sent { waiting, to: *ballot, ticket, may_be_applied: false });
             }
         }
-        while !writes.is_empty() {
-            let count = fill(writes.iter().map(Write::weight), MESSAGE_BYTES);
-            let writes = writes.drain(..count).collect();
-            out.send(*keeper, Message::Submit { ballot: *ballot, writes });
-        }
+        writes
     }
 
     /// What does not drain is refused while the answer can still be "not done", and the rest has

@@ -367,7 +367,14 @@ impl Standby {
     fn empty_append(&self, ballot: Ballot, cx: &Context) -> Append {
         let committed = Position::end_of(cx.log.committed());
         let first = self.next.max(committed.end);
-        Append { ballot, sent_at: Some(cx.now), committed, first, entries: Vec::new() }
+        Append {
+            ballot,
+            sent_at: Some(cx.now),
+            committed,
+            first,
+            entries: Vec::new(),
+            handles: Vec::new(),
+        }
     }
 
     fn send(&mut self, append: Append, cx: &mut Context) {

@@ -14,12 +14,14 @@ use crate::outbox::{Outbox, Output};
 use crate::peers::Peers;
 use crate::repair::CatchUpRate;
 use crate::settings::Settings;
+use crate::spread::RecentValues;
 
 /// The parts of the keeper that a term works on.
 pub(crate) struct Context<'a> {
     pub settings: &'a Settings,
     pub log: &'a mut Log,
     pub copies: &'a Copies,
+    pub recent_values: &'a mut RecentValues,
     pub peers: &'a Peers,
     pub liars: &'a mut Liars,
     pub catch_up_rate: &'a CatchUpRate,

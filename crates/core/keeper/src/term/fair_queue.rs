@@ -133,6 +133,7 @@ mod tests {
                     origin: 0,
                     request_id: RequestId(0),
                     is_resent: false,
+                    spread_under: None,
                     command: Bytes::new(),
                 },
                 client_id: ClientId(client),

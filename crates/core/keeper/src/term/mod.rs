@@ -31,8 +31,8 @@ use dealing::{Entry, Rebuilt, Seed};
 use meters::{Frontiers, SlotTimes};
 use paxos::leader::{Recovery, Shortfall};
 use paxos::{
-    AcceptorId, AcceptorSet, Ballot, KeeperId, Leader, Membership, Opening, Reply, Request, Round,
-    Slot, Tag,
+    AcceptorId, AcceptorSet, Ballot, KeeperId, Leader, Membership, Opening, Rank, Reply, Request,
+    Round, Slot, Tag,
 };
 use store::Proposal;
 
@@ -52,7 +52,7 @@ use proposer::Proposer;
 use read_index_queue::ReadIndexQueue;
 use rebuilder::Rebuilder;
 use releases::Releases;
-use replicator::{NewShares, Replicator};
+use replicator::{NewShares, Replicator, rank_of};
 pub(crate) use replies::hand_back;
 use value_rebuilder::ValueRebuilder;
 
@@ -207,6 +207,15 @@ impl Term {
                     self.value_rebuilder.handle_fragments(from, fragments, cx);
                 }
             }
+            Reply::Lacks(session, handles) => {
+                let to = (from, rank_of(&self.leader));
+                // In a new session it is sent those slots whole.
+                if self.leader.acceptor(from).is_some_and(|it| it.session == session)
+                    && !cx.recent_values.supply_acceptor(to, handles, cx.settings, cx.out)
+                {
+                    self.leader.end_session(from);
+                }
+            }
             reply => self.leader.handle(from, reply, cx.now),
         }
         for forger in self.leader.take_forgers().iter() {
@@ -217,6 +226,18 @@ impl Term {
     /// Whatever was on its way over the old connection is lost.
     pub fn handle_reconnection(&mut self, id: AcceptorId) {
         self.leader.end_session(id);
+    }
+
+    /// See [`Heartbeat::invited`](crate::messages::Heartbeat::invited).
+    pub fn invited(&self) -> (Rank, AcceptorSet) {
+        (rank_of(&self.leader), self.replicator.invited(&self.leader))
+    }
+
+    /// Its values may have been spread to a holder that the last step began to replace. They must
+    /// have their slots before a later step says from which slot on that holder has nothing.
+    pub fn has_run_from_before_last_step(&self) -> bool {
+        let version = self.leader.membership().version;
+        matches!(&self.stage, Stage::Serving { proposer, .. } if proposer.has_run_from_before(version))
     }
 
     pub fn reconfigure(&mut self, next: Membership, now: Duration) {
@@ -496,6 +517,6 @@ impl Term {
             cx.log.append(entry.clone());
             entries.push(entry);
         }
-        self.replicator.deal(entries, self.leader.ballot(), cx);
+        self.replicator.deal(entries, &self.leader, cx);
     }
 }

@@ -162,6 +162,11 @@ impl Proposer {
             && self.cold.bytes() == 0
     }
 
+    /// Whether a run is out that began under an earlier `version` of the membership.
+    pub fn has_run_from_before(&self, version: u64) -> bool {
+        self.runs.versions().any(|it| it < version)
+    }
+
     pub fn observe(&mut self, leader: &Leader, laggards: impl FnOnce() -> Laggards, cx: &Context) {
         let writes_held = self.writes_queued(cx) + self.runs.writes_len() + self.replies.len();
         self.window.observe(leader.committed(), cx.now);
@@ -382,11 +387,12 @@ impl Proposer {
         let low_on_space = leader.is_low_on_space() || cx.log.reader().usage().low_on_space;
         let standby_low_on_space = cx.peers.any_is_low_on_space(cx.now);
         let costly = writes.iter().position(|queued| queued.stage == Stage::Costly);
+        let version = leader.membership().version;
         let work = Work {
             committed: cx.log.reader().snapshot(),
             commands,
             must_not_wait: writes.iter().map(|it| it.stage == Stage::Untried).collect(),
-            resent: writes.iter().map(|it| it.write.is_resent).collect(),
+            resent: writes.iter().map(|it| it.write.needs_fresh_keys(version)).collect(),
             costly: costly.map_or(0..0, |at| at..at + 1),
             ids: writes.iter().map(Queued::id).collect(),
             bytes_max,
@@ -399,7 +405,7 @@ impl Proposer {
             standby_low_on_space,
             room,
         };
-        self.runs.start((writes, work), credit_bytes, leader.ballot(), cx);
+        self.runs.start((writes, work), credit_bytes, leader, cx);
         match () {
             () if self.queue.is_empty() => Awaited::Clients,
             () if admissible == 0 => Awaited::Cleaning,

@@ -4,6 +4,9 @@
 //! needs anything older gets its share dealt again from the entry, which yields the same bytes.
 //! So a slow acceptor costs the leader no memory, only work, and that work is paced.
 //!
+//! The shares of a new slot only name the fragments that another keeper has [spread](crate::spread).
+//! Those that are dealt again are whole.
+//!
 //! Of slots that have been trimmed only some values are left. An acceptor that skipped those slots,
 //! or reports damage in them, is *backfilled* with its fragments of the ones that live.
 
@@ -13,7 +16,9 @@ use std::time::Duration;
 
 use dealing::{Dealer, Entry, Value};
 use paxos::leader::{AcceptorView, Standing};
-use paxos::{AcceptorId, Ballot, Fragment, Inflights, Leader, Quorums, Session, Share, Slot};
+use paxos::{
+    AcceptorId, AcceptorSet, Fragment, Inflights, Leader, Quorums, Rank, Session, Share, Slot,
+};
 use store::Wanted;
 
 use super::context::Context;
@@ -61,6 +66,8 @@ struct Route {
     fragments: ReadAhead<Redealt>,
     /// The values of its next slots that this keeper lacks.
     wanted: Wanted,
+    /// A share below this may not name fragments: they have been claimed, or went to another machine.
+    whole_below: Slot,
     is_repairing: bool,
     /// The last job found nothing to send, so the next waits until then.
     retry_at: Duration,
@@ -87,18 +94,32 @@ impl Replicator {
 
     /// Another acceptor has this position now.
     pub fn forget(&mut self, id: AcceptorId) {
-        self.routes[id.index()] = Route::default();
+        let whole_below = self.dealt.last_key_value().map_or(Slot(0), |(&slot, _)| slot + 1);
+        self.routes[id.index()] = Route { whole_below, ..Route::default() };
+    }
+
+    /// The acceptors that other keepers may send fragments to. One that lags would have dropped them by
+    /// the time they are named. One that is being replaced must get nothing that the log does not show.
+    pub fn invited(&self, leader: &Leader) -> AcceptorSet {
+        let membership = leader.membership();
+        let is_invited = |&id: &AcceptorId| {
+            leader.acceptor(id).is_some_and(|it| it.standing == Standing::Voting)
+                && !self.routes[id.index()].progress.is_delayed()
+                && membership.incoming.as_ref().is_none_or(|it| it.number != id)
+        };
+        (0..membership.acceptors.len()).map(AcceptorId::from_index).filter(is_invited).collect()
     }
 
     /// Large entries are dealt side by side.
-    pub fn deal(&mut self, mut entries: Vec<Entry>, ballot: Ballot, cx: &mut Context) {
+    pub fn deal(&mut self, mut entries: Vec<Entry>, leader: &Leader, cx: &mut Context) {
         self.dealt.extend(entries.iter().map(|entry| (entry.tag.slot, Vec::new())));
         while !entries.is_empty() {
             let count = fill(entries.iter().map(weight), DEALING_JOB_BYTES);
-            let (dealer, job) =
-                (cx.settings.dealer.clone(), Vec::from_iter(entries.drain(..count)));
-            cx.run(Lane::Any, ballot, move || {
-                let slots = job.iter().map(|entry| dealer.deal(entry)).collect();
+            let spread = |it| (cx.recent_values.spread_of(&it, rank_of(leader), cx.now), it);
+            let job = Vec::from_iter(entries.drain(..count).map(spread));
+            let dealer = cx.settings.dealer.clone();
+            cx.run(Lane::Any, leader.ballot(), move || {
+                let slots = job.iter().map(|(spread, it)| dealer.deal_beside(it, spread)).collect();
                 Ok(TermResult::Replicator(ReplicatorResult::Dealt(slots)))
             });
         }
@@ -116,10 +137,8 @@ impl Replicator {
                 new_shares = NewShares::Leaving;
             }
             leader.announce_secured(id, cx.now);
-            let route = &mut self.routes[id.index()];
-            // The slots from here on need not be dealt again.
-            let end = self.dealt.first_key_value().map_or(released, |(&it, _)| it.min(released));
-            route.catch_up(id, end, leader, cx);
+            let end = self.usable_from(id, leader).min(released);
+            self.routes[id.index()].catch_up(id, end, leader, cx);
             needed_from =
                 needed_from.min(leader.acceptor(id).and_then(|it| it.next).unwrap_or(needed_from));
         }
@@ -207,6 +226,20 @@ impl Replicator {
         AcceptorStatus { id, state, lag: backlog.add_to(progress.lag()), damaged_slots }
     }
 
+    /// The slots from here on need not be dealt again for `id`.
+    fn usable_from(&self, id: AcceptorId, leader: &Leader) -> Slot {
+        let first = self.dealt.first_key_value().map_or(Slot::LIMIT, |(&slot, _)| slot);
+        let (Some(next), Some(number)) =
+            (leader.wanted_by(id), leader.membership().share_number(id))
+        else {
+            return first;
+        };
+        let has_names = |it: &Share| it.fragments.iter().any(|it| it.handle.is_some());
+        let mut suspects = self.dealt.range(next..self.routes[id.index()].whole_below.max(next));
+        let last = suspects.rfind(|(_, shares)| shares.get(number.index()).is_some_and(has_names));
+        last.map_or(first, |(&slot, _)| slot + 1)
+    }
+
     /// Whether the shares that are ready for `id` should wait for more.
     fn is_gathering(
         &mut self,
@@ -217,8 +250,7 @@ impl Replicator {
     ) -> bool {
         let is_dealt = |first: &Slot| *first < released && self.dealt.contains_key(first);
         let Some(first) = leader.wanted_by(id).filter(is_dealt) else { return false };
-        // The shares of one slot all have the same size.
-        let ready = self.dealt.range(first..released).map_while(|(_, shares)| shares.first());
+        let ready = self.dealt.range(first..released).map_while(|(_, it)| it.get(id.index()));
         let Some(last) = ready.clone().last() else { return false };
         let bytes = || ready.map(Share::weight).sum();
         let due_at = self.gathering.wait_until(id, last.tag.slot + 1, bytes, cx.now);
@@ -227,7 +259,7 @@ impl Replicator {
 
     /// Returns whether it sent any.
     fn send_dealt(
-        &self,
+        &mut self,
         id: AcceptorId,
         leader: &mut Leader,
         released: Slot,
@@ -237,6 +269,7 @@ impl Replicator {
         let mut has_sent = false;
         while let Some(first) = leader.wanted_by(id).filter(|&first| first < released)
             && self.dealt.get(&first).is_some_and(|shares| !shares.is_empty())
+            && first >= self.usable_from(id, leader)
         {
             let ready = self
                 .dealt
@@ -244,6 +277,8 @@ impl Replicator {
                 .map_while(|(_, shares)| shares.get(number.index()));
             let count = fill(ready.clone().map(Share::weight), MESSAGE_BYTES);
             leader.send_shares(id, ready.take(count).cloned().collect(), now);
+            let whole_below = &mut self.routes[id.index()].whole_below;
+            *whole_below = (first + count as u64).max(*whole_below);
             has_sent = true;
         }
         has_sent
@@ -381,6 +416,10 @@ impl Redealt {
             }
         }
     }
+}
+
+pub(super) fn rank_of(leader: &Leader) -> Rank {
+    Rank(leader.ballot(), leader.membership().version)
 }
 
 /// The job also counts the values in `gap`.

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use paxos::Ballot;
+use paxos::Leader;
 use store::{Executor, Pipeline, Ran, Work};
 
 use super::context::Context;
@@ -29,6 +29,8 @@ pub(super) struct Run {
     pub began_at: Duration,
     pub has_chunk: bool,
     bytes: usize,
+    /// Of the membership when it began.
+    version: u64,
 }
 
 impl Runs {
@@ -53,6 +55,10 @@ impl Runs {
         self.out.values().any(|run| run.has_chunk)
     }
 
+    pub fn versions(&self) -> impl Iterator<Item = u64> {
+        self.out.values().map(|run| run.version)
+    }
+
     pub fn writes(&self) -> impl Iterator<Item = &Queued> {
         self.out.values().flat_map(|run| &run.writes)
     }
@@ -71,16 +77,17 @@ impl Runs {
         &mut self,
         (writes, work): (Vec<Queued>, Work),
         credit_bytes: usize,
-        ballot: Ballot,
+        leader: &Leader,
         cx: &mut Context,
     ) {
         let bytes = writes.iter().map(|it| it.write.weight()).sum();
-        let run = Run { writes, began_at: cx.now, has_chunk: work.chunk.is_some(), bytes };
+        let version = leader.membership().version;
+        let run = Run { writes, began_at: cx.now, has_chunk: work.chunk.is_some(), bytes, version };
         let job = self.next_job;
         self.next_job += 1;
         self.out.insert(job, run);
         let task = self.pipeline.job(work, self.spent_bytes.saturating_add(credit_bytes as u64));
-        cx.run_long(Lane::Executor, ballot, self.pipeline.progress(), move || {
+        cx.run_long(Lane::Executor, leader.ballot(), self.pipeline.progress(), move || {
             Ok(TermResult::Executed { job, ran: task.run()? })
         });
     }

@@ -276,7 +276,7 @@ impl Leader {
                 }
             }
             Reply::Outbid { promised } => self.handle_outbid(from, promised),
-            Reply::Opening(_) | Reply::Probed(_) | Reply::Fragments(..) => {}
+            Reply::Opening(_) | Reply::Probed(_) | Reply::Fragments(..) | Reply::Lacks(..) => {}
         }
         self.weigh_lives();
         self.admit(now);

@@ -183,6 +183,7 @@ fn yes(request: &Request, machine: &Machine) -> Option<Reply> {
         Request::Probe(_)
         | Request::Repair(..)
         | Request::Retire(_)
+        | Request::Spread(..)
         | Request::FetchFragments(..)
         | Request::Backfill(..)
         | Request::Release(..) => None,

@@ -156,6 +156,7 @@ fn request(request: &Request) -> String {
     match request {
         Request::Probe(_) => "Probe".into(),
         Request::Retire(_) => "Retire".into(),
+        Request::Spread(..) => "Spread".into(),
         Request::Prepare(_) => "Prepare".into(),
         Request::Confirm(_, it) => if it.admitted { "Confirm, admitted" } else { "Confirm" }.into(),
         Request::Accept(_, it) => {
@@ -208,6 +209,7 @@ fn reply(reply: &Reply) -> String {
         Reply::Fetched(_, it) => format!("Fetched {}", shares(&it.shares)),
         Reply::Outbid { promised } => format!("Outbid by {}", term(*promised.unverified())),
         Reply::Lost(_) => "Lost".into(),
+        Reply::Lacks(..) => "Lacks".into(),
     }
 }
 

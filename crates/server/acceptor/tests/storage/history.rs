@@ -138,6 +138,6 @@ fn addresses(slot: Slot) -> impl Iterator<Item = Address> {
 fn fragments(tag: Tag) -> impl Iterator<Item = Fragment> {
     addresses(tag.slot).map(move |address| {
         let body = format!("<fragment of {:06}:{}/{}>", tag.slot.0, address.index, tag.dealing);
-        Fragment { address, body: body.into() }
+        Fragment::new(address, body.into())
     })
 }

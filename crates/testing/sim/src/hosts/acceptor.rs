@@ -7,6 +7,8 @@ use std::time::Duration;
 use acceptor::{Contents, Options, Storage};
 use liar::{Liar, Loot, Outgoing, Plot};
 use paxos::acceptor::{Effect, Read, Seat, Write};
+use paxos::leader::Timing;
+use paxos::spread::Joiner;
 use paxos::{Acceptor, AcceptorId, Incarnation, KeeperId, Reply, Request, Session, Share, Slot};
 use paxos::{Address, Ballot, Chain, Fragment, Opening, Rank, Signed, Tag, TestKey, Watermarks};
 use rand::RngExt;
@@ -51,6 +53,7 @@ pub struct AcceptorHost {
 }
 
 struct Process {
+    joiner: Joiner<KeeperId>,
     rules: Acceptor,
     storage: Storage,
     queue: Vec<(KeeperId, Effect)>,
@@ -124,6 +127,7 @@ impl AcceptorHost {
         let rules = Acceptor::new(seat, self.incarnation, hard_state, watermarks, now);
         let (queue, is_purging, may_hide_rot) = (Vec::new(), false, false);
         self.process = Some(Process {
+            joiner: Joiner::new(seat.number, Timing::for_election_timeout(cx.scenario.timeout())),
             rules,
             storage,
             queue,
@@ -204,6 +208,16 @@ impl AcceptorHost {
     }
 
     pub fn handle(&mut self, from: KeeperId, request: Request, cx: &mut Context) {
+        let Some(process) = &mut self.process else { return };
+        let joined = process.joiner.handle(from, request, self.machine.clock.read(cx.now));
+        for (to, reply) in joined.replies {
+            tracing::info!("an acceptor asked for a fragment that was spread");
+            self.reply(to, reply, cx);
+        }
+        joined.requests.into_iter().for_each(|(from, it)| self.handle_whole(from, it, cx));
+    }
+
+    fn handle_whole(&mut self, from: KeeperId, request: Request, cx: &mut Context) {
         let (Some(liar), Some(_)) = (&mut self.liar, &self.process) else {
             return self.handle_honestly(from, request, cx);
         };

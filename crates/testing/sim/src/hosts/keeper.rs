@@ -204,6 +204,7 @@ impl KeeperHost {
         let Some(process) = &mut self.process else { return };
         process.last_request_id.0 += 1;
         let (request_id, (call, command)) = (process.last_request_id, begin(cx));
+        command.iter().for_each(|it| cx.oracle.spread.took(it));
         let input = command.map_or(Input::Read(request_id), |it| Input::Write(request_id, it));
         process.waiting.insert(request_id, Waiting { call, called_at: cx.now, deadline: None });
         self.deliver(input, cx);
@@ -606,6 +607,9 @@ impl KeeperHost {
                 let dealings = shares.iter().map(|share| (share.tag.slot, share.tag.dealing));
                 cx.oracle.memberships.sent(session.ballot, since, *to, dealings);
             }
+            if let Request::Spread(_, pieces) = request {
+                cx.oracle.spread.sent(*to, cx.scenario.number_of(*to), pieces);
+            }
             let moment = match request {
                 Request::Prepare(prepare) => {
                     (process.ballot.replace(*prepare.ballot.unverified()).is_none())
@@ -617,7 +621,10 @@ impl KeeperHost {
                 Request::Release(..) => Some(Moment::Release),
                 Request::Fetch(..) | Request::FetchFragments(..) => Some(Moment::Fetch),
                 Request::Repair(..) | Request::Backfill(..) => Some(Moment::Repair),
-                Request::Probe(_) | Request::Confirm(..) | Request::Retire(_) => None,
+                Request::Probe(_)
+                | Request::Confirm(..)
+                | Request::Retire(_)
+                | Request::Spread(..) => None,
             };
             cx.moments.extend(moment.map(|moment| (moment, self.id, *to)));
         }

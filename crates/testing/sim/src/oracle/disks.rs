@@ -47,7 +47,7 @@ impl Values {
             .expect("reads work")
             .values
             .into_iter()
-            .map(|(address, body)| Fragment { address, body });
+            .map(|(address, body)| Fragment::new(address, body));
         found.find(|it| !self.is_genuine(it, chain.dealing(it.address.slot), seat.number))
     }
 

@@ -205,6 +205,10 @@ impl StateMachine for Signing {
         Ok(numbered(number, &reply))
     }
 
+    fn visit_values(&self, command: &Bytes, visit: &mut dyn FnMut(dealing::Sealed)) {
+        self.records.visit_values(&command.slice(size_of::<u64>()..), visit);
+    }
+
     fn prepare(&self, commands: &[Bytes], tx: &mut Transaction) -> store::Result<()> {
         let unnumbered = commands.iter().map(|command| command.slice(size_of::<u64>()..));
         let is_for_records = |it: &Bytes| !it.starts_with(CONFIGURE) && !it.starts_with(REDEAL);

@@ -158,6 +158,20 @@ impl Memberships {
         }
     }
 
+    /// A value of this committed dealing had been spread to the machine `to`.
+    pub fn was_spread(&mut self, to: AcceptorId, slot: Slot, dealing: DealingId) {
+        let (member, received) = &mut self.received[to.index()];
+        received.insert((slot, dealing));
+        let term = self.signed.iter().filter(|(rank, _)| rank.0.dealing() == dealing);
+        let is_listed = |it: &Membership| it.position_of(member.id).is_some();
+        let listing = term.clone().rfind(|(_, it)| is_listed(it));
+        let is_shown = listing.is_some_and(|(last, then)| {
+            let mut later = term.filter(|(rank, it)| *rank > last && it.settled != then.settled);
+            later.all(|(_, it)| it.settled.is_none_or(|(_, from)| from > slot))
+        });
+        assert!(is_shown, "P3: a{to} has a fragment of slot {slot}, and the log does not show it");
+    }
+
     /// An acceptor drops its shares on the strength of `opening`.
     pub fn check_retirement(&self, id: AcceptorId, opening: &Opening) {
         let is_right = self.established.contains_key(&opening.rank())

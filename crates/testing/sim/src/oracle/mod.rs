@@ -15,6 +15,7 @@ mod memberships;
 mod model;
 mod request_ids;
 mod site_keys;
+mod spread;
 mod values;
 mod votes;
 
@@ -34,6 +35,7 @@ pub use load::LoadStep;
 use memberships::Memberships;
 pub use model::{Operation, shows_a_record};
 pub use site_keys::Keyring;
+use spread::Spread;
 use values::Values;
 use votes::Votes;
 
@@ -41,6 +43,7 @@ pub struct Oracle {
     pub accusations: Accusations,
     pub dealings: Dealings,
     pub values: Values,
+    pub spread: Spread,
     pub votes: Votes,
     pub memberships: Memberships,
     pub history: History,
@@ -63,6 +66,7 @@ impl Oracle {
             accusations,
             dealings,
             values,
+            spread: Spread::new(scenario, &history),
             votes,
             memberships,
             history,
@@ -101,6 +105,13 @@ impl Oracle {
             let header = self.dealings.header(self.values.end(), dealing, &self.keys);
             self.trim = store::trim_point(&header).unwrap_or(self.trim);
             self.values.commit(&header, &self.dealer, &self.numbers);
+            let slot = header.tag.slot;
+            for (_, life) in self.values.of(slot..slot + 1) {
+                for machine in self.spread.holders_of(&life.body) {
+                    tracing::info!("a value that was spread committed");
+                    self.memberships.was_spread(machine, slot, dealing);
+                }
+            }
         }
         is_news
     }
@@ -117,7 +128,9 @@ impl Oracle {
         match request {
             Request::Accept(_, accept) => {
                 let committed = accept.watermarks.unverified().committed;
-                accept.shares.iter().for_each(|share| self.values.sent(share, committed));
+                for share in &accept.shares {
+                    self.values.sent(&self.spread.complete(share), committed);
+                }
             }
             Request::Repair(_, shares) => {
                 shares.iter().for_each(|share| self.values.sent(share, self.values.end()));

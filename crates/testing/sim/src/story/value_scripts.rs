@@ -330,7 +330,14 @@ fn a_copy_that_lacks_a_value_does_not_join_the_log_uncommitted() {
     let header = Entry { values: Default::default(), ..header };
     assert!(!store::has_all_values(&header));
     let committed = Position { end: slot, last: Some(header.tag.previous) };
-    let append = Append { ballot, sent_at: None, committed, first: slot, entries: vec![header] };
+    let append = Append {
+        ballot,
+        sent_at: None,
+        committed,
+        first: slot,
+        entries: vec![header],
+        handles: Vec::new(),
+    };
     story.world.keepers[usize::from(standby.0)].hear(
         leader,
         Message::Append(append),

@@ -174,7 +174,7 @@ pub fn each_leak_is_caught(clean: &Evidence) {
         (sizes_fall_in_classes, "a value that is not padded", own.slice(..own.len() - 5)),
     ];
     for (check, leak, body) in leaks {
-        let fragment = Fragment { address: value.address, body };
+        let fragment = Fragment::new(value.address, body);
         let share = clean.dealer.deal_one(&entry, number);
         let beside_share = Share { fragments: vec![fragment.clone()], ..share };
         for request in
@@ -191,7 +191,7 @@ pub fn each_leak_is_caught(clean: &Evidence) {
     let zones = clean.recordings.iter().filter(|it| holds_it(it)).map(|it| &it.zone);
     let zone = zones.duplicates().next().unwrap();
     let third = clean.recordings.iter().position(|it| it.zone == *zone).unwrap();
-    let fragment = Fragment { address: value.address, body: deal(&value, AcceptorId(1)) };
+    let fragment = Fragment::new(value.address, deal(&value, AcceptorId(1)));
     send_request(&mut evidence, third, backfill(AcceptorId(1), fragment));
     let missed = no_pair_or_provider_has_enough_fragments(&evidence).is_ok();
     assert!(!missed, "the audit missed an old value that was backfilled under a third number");

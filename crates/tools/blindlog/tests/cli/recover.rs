@@ -30,7 +30,7 @@ pub fn fragments_in(folder: &Path) -> Vec<Fragment> {
     let (seat, _) = acceptor::read_hard_state(&*disk).unwrap();
     let values = acceptor::read_fragments(disk, seat).unwrap();
     let all = values.read(Address::default()..Address::END, |_| true, usize::MAX).unwrap();
-    all.values.into_iter().map(|(address, body)| Fragment { address, body }).collect()
+    all.values.into_iter().map(|(address, body)| Fragment::new(address, body)).collect()
 }
 
 fn fragments_of(site: &Site, acceptor: u8) -> Vec<Fragment> {

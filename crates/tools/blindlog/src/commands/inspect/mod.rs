@@ -125,7 +125,7 @@ fn list(name: &Path, exhibits: &[(usize, Exhibit)]) {
                 entry.watermarks.unverified().committed,
                 entry.share.body.len()
             ));
-        } else if let Exhibit::Fragment(Fragment { address, body }) = exhibit {
+        } else if let Exhibit::Fragment(Fragment { address, body, .. }) = exhibit {
             say(format!(
                 "{name:?},{offset},,,{},,,,,,{},{}",
                 address.slot,

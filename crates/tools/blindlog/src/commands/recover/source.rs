@@ -148,7 +148,7 @@ impl Fragments {
             rest = &rest[rest.partition_point(|&address| address < page.end).max(1)..];
             fragments.extend(page.values.into_iter().map(|(address, body)| {
                 let body = if body.len() == length(address) { &body[..] } else { &[] };
-                Fragment { address, body: Bytes::copy_from_slice(body) }
+                Fragment::new(address, Bytes::copy_from_slice(body))
             }));
         }
         Ok(fragments)

@@ -1,0 +1,160 @@
+//! The [`Spreader`] decides who is sent the values of this keeper's writes, and sends them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use dealing::Sealed;
+use paxos::{AcceptorSet, Ballot, KeeperId, Piece, Rank};
+
+use super::recent::RecentValues;
+use crate::job::{Finished, Lane};
+use crate::messages::{Audience, MESSAGE_BYTES, Message, Receiver, Write, fill};
+use crate::outbox::Outbox;
+use crate::peers::Peers;
+use crate::settings::Settings;
+
+#[derive(Default)]
+pub(crate) struct Spreader {
+    /// The bytes of writes, fading with a time constant of one heartbeat, and when they last faded.
+    load: (f64, Duration),
+    /// Until when each is left to the leader, and for how long that was set.
+    pauses: BTreeMap<Receiver, (Duration, Duration)>,
+    parcel: Option<Parcel>,
+}
+
+/// A message costs both ends as much as 50 KB in it do, so values gather for the acceptors. They have
+/// the time: their slot must first be executed, copied to a standby and synced.
+struct Parcel {
+    to: (Rank, AcceptorSet),
+    values: Vec<Sealed>,
+    bytes: usize,
+    due_at: Duration,
+}
+
+/// What the keeper knows of the others.
+pub(crate) struct Reach<'a> {
+    pub peers: &'a Peers,
+    /// Of the opening whose members it has links to.
+    pub rank: Rank,
+    pub answering: AcceptorSet,
+}
+
+impl Spreader {
+    /// Sends `writes` to the leader of `ballot`, and their values to whoever else should have them.
+    pub fn submit(
+        &mut self,
+        (leader, ballot, mut writes): (KeeperId, Ballot, Vec<Write>),
+        reach: &Reach,
+        recent: &mut RecentValues,
+        settings: &Settings,
+        now: Duration,
+        out: &mut Outbox,
+    ) {
+        let mut audience = Audience::of(settings.id);
+        if self.is_busy(&writes, settings, now) {
+            self.widen(&mut audience, (leader, ballot), reach, now);
+        }
+        while !writes.is_empty() {
+            let count = fill(writes.iter().map(Write::weight), MESSAGE_BYTES);
+            let mut writes = Vec::from_iter(writes.drain(..count));
+            if audience.keepers != [leader] {
+                let pieces = recent.note_writes(&writes, audience.clone(), settings, now);
+                self.send(pieces, &audience, settings, now, out);
+            }
+            let version = Some(audience.rank.1).filter(|_| !audience.acceptors.is_empty());
+            writes.iter_mut().for_each(|write| write.spread_under = version);
+            out.send(leader, Message::Submit { ballot, writes, audience: audience.clone().into() });
+        }
+    }
+
+    /// Each try of a path that stays slow holds up some slots for a round trip, so the pauses double.
+    pub fn handle_late(&mut self, at: Receiver, settings: &Settings, now: Duration) {
+        let ((until, length), timing) = (self.pauses.entry(at).or_default(), settings.timing());
+        if now >= *until {
+            let is_relapse = now - *until < timing.silence.max(*length);
+            *length =
+                (*length * 2 * is_relapse.into()).clamp(timing.heartbeat * 2, timing.stall * 8);
+            *until = now + *length;
+            tracing::debug!(?at, ?length, "values came late, and are left to the leader");
+        }
+    }
+
+    pub fn poll(&mut self, settings: &Settings, now: Duration, out: &mut Outbox) {
+        let is_due = |it: &mut Parcel| {
+            it.bytes >= settings.tuning.batch_bytes_max || out.is_due(it.due_at, now)
+        };
+        if let Some(parcel) = self.parcel.take_if(is_due) {
+            parcel.deal(settings, out);
+        }
+    }
+
+    /// Below a full batch in each heartbeat, by default 21 MB/s, the leader's link has room to spare,
+    /// and spreading would only make more messages.
+    fn is_busy(&mut self, writes: &[Write], settings: &Settings, now: Duration) -> bool {
+        let (bytes, at) = self.load;
+        let kept = bytes / (1.0 + (now - at).div_duration_f64(settings.timing().heartbeat));
+        self.load = (kept + writes.iter().map(|it| it.command.len() as f64).sum::<f64>(), now);
+        self.load.0 >= settings.tuning.batch_bytes_max as f64
+    }
+
+    fn widen(
+        &self,
+        audience: &mut Audience,
+        (leader, ballot): (KeeperId, Ballot),
+        reach: &Reach,
+        now: Duration,
+    ) {
+        let is_open = |it| self.pauses.get(&it).is_none_or(|(until, _)| now >= *until);
+        for (id, heartbeat) in reach.peers.others(now) {
+            if id != leader && heartbeat.current && is_open(Receiver::Keeper(id)) {
+                audience.keepers.push(id);
+            }
+            let (rank, invited) = heartbeat.invited;
+            if id == leader && rank.0 == ballot && rank == reach.rank {
+                let is_near =
+                    |&id: &_| reach.answering.contains(id) && is_open(Receiver::Acceptor(id));
+                (audience.rank, audience.acceptors) =
+                    (rank, invited.iter().filter(is_near).collect());
+            }
+        }
+    }
+
+    fn send(
+        &mut self,
+        pieces: Vec<Piece>,
+        audience: &Audience,
+        settings: &Settings,
+        now: Duration,
+        out: &mut Outbox,
+    ) {
+        if pieces.is_empty() {
+            return;
+        }
+        // A standby may be the backup, which needs them first of all.
+        for &id in audience.keepers.iter().filter(|&&id| id != settings.id) {
+            out.send(id, Message::Spread(audience.clone().into(), pieces.clone()));
+        }
+        let to = (audience.rank, audience.acceptors);
+        if let Some(parcel) = self.parcel.take_if(|it| it.to != to) {
+            parcel.deal(settings, out);
+        }
+        if !audience.acceptors.is_empty() {
+            let due_at = now + settings.tuning.batch_interval;
+            let parcel =
+                self.parcel.get_or_insert(Parcel { to, values: Vec::new(), bytes: 0, due_at });
+            parcel.bytes += pieces.iter().map(|it| it.body.len()).sum::<usize>();
+            parcel.values.extend(pieces.into_iter().filter_map(|it| Sealed::parse(it.body)));
+        }
+    }
+}
+
+impl Parcel {
+    fn deal(self, settings: &Settings, out: &mut Outbox) {
+        let (dealer, (rank, acceptors)) = (settings.dealer.clone(), self.to);
+        out.run(Lane::Any, move || {
+            let numbers = Vec::from_iter(acceptors.iter());
+            let pieces = dealer.deal_pieces(&self.values, &numbers);
+            Ok(Finished::Pieces(rank, numbers.into_iter().zip(pieces).collect()))
+        });
+    }
+}

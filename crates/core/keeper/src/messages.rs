@@ -182,7 +182,7 @@ pub struct Write {
     /// not do, since two keepers may disagree on who has which.
     pub origin: u64,
     pub request_id: RequestId,
-    /// A former leader may have dealt its values, in a slot that was lost.
+    /// Its values may have been dealt in a former term: in a slot that was lost, or by spreading.
     pub is_resent: bool,
     /// The version of the membership whose acceptors were sent its fragments, if any were.
     pub spread_under: Option<u64>,

@@ -55,6 +55,16 @@ pub static COLD_WRITES: LazyLock<IntCounter> = LazyLock::new(|| {
     register_int_counter!("blindlog_cold_writes_total", help).expect(UNIQUE)
 });
 
+pub static SPREAD_PIECES: LazyLock<IntCounter> = LazyLock::new(|| {
+    let help = "Values and fragments that this keeper has sent ahead of their slots.";
+    register_int_counter!("blindlog_spread_pieces_total", help).expect(UNIQUE)
+});
+
+pub static SUPPLIED_PIECES: LazyLock<IntCounter> = LazyLock::new(|| {
+    let help = "Values and fragments that this keeper has sent because those sent ahead were late.";
+    register_int_counter!("blindlog_supplied_pieces_total", help).expect(UNIQUE)
+});
+
 pub static BODY_READS: LazyLock<BodyReads> = LazyLock::new(|| {
     let help = "Values that this keeper has read, by where it found them.";
     let all = register_int_counter_vec!("blindlog_value_reads_total", help, &["source"]);

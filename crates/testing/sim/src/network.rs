@@ -24,6 +24,8 @@ pub struct Network {
     links: Vec<Vec<Link>>,
     /// Added to feeds alone, as by a long queue on the connections that carry them.
     pub feed_lag: Duration,
+    /// Added to pieces that are spread or supplied.
+    pub spread_lag: Duration,
     pub entries_fed: usize,
     /// The connections that carry appends are down, so that standbys depend on the feed.
     pub drops_appends: bool,
@@ -88,6 +90,7 @@ impl Network {
             keepers,
             links,
             feed_lag: Duration::ZERO,
+            spread_lag: Duration::ZERO,
             entries_fed: 0,
             drops_appends: false,
             entries_appended: 0,
@@ -159,7 +162,9 @@ impl Context {
             if self.is_stormy() { self.scenario.weather } else { Weather::default() };
         let (dice, long) = (&mut self.dice, self.scenario.timeout() * 4);
         let mut at = self.now + dice.up_to(self.scenario.latency);
-        let (Network { uplinks, downlinks, .. }, (from, to)) = (&mut self.network, packet.ends());
+        let (Network { uplinks, downlinks, spread_lag, .. }, (from, to)) =
+            (&mut self.network, packet.ends());
+        let lag = if packet.has_pieces() { *spread_lag } else { Duration::ZERO };
         if let Some(uplink) = uplinks.get_mut(&from).or(downlinks.get_mut(&to)) {
             at += uplink.delay + RETRANSMISSION_TIMEOUT * dice.random_bool(uplink.loss).into();
             if let bytes @ 1.. = packet.bulk_bytes() {
@@ -169,7 +174,7 @@ impl Context {
                 let wait = uplink.busy_until - self.now;
                 // Keepers have a connection of their own for bulk, so no heartbeat waits for it.
                 if matches!(packet, Packet::Message(..)) {
-                    return self.schedule(at + wait, Event::Arrival(packet));
+                    return self.schedule(at + wait + lag, Event::Arrival(packet));
                 }
                 at += wait;
             }
@@ -225,7 +230,7 @@ impl Context {
             self.schedule(again, Event::Arrival(packet.clone()));
         }
         if !self.dice.random_bool(loss) {
-            self.schedule(at, Event::Arrival(packet));
+            self.schedule(at + lag, Event::Arrival(packet));
         }
     }
 }
@@ -249,6 +254,13 @@ impl Packet {
             Self::Request(_, _, Request::Probe(_) | Request::Confirm(..))
                 | Self::Reply(_, _, Reply::Probed(_) | Reply::Confirmed(..))
                 | Self::Message(_, _, Message::Heartbeat(_) | Message::Follow(_))
+        )
+    }
+
+    fn has_pieces(&self) -> bool {
+        matches!(
+            self,
+            Self::Request(_, _, Request::Spread(..)) | Self::Message(_, _, Message::Spread(..))
         )
     }
 

@@ -13,6 +13,8 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
         "keeper: taking over",
         "sim: a keeper started over behind the trim point",
         "sim: a slot in flight was proposed again by a later leader",
+        "sim: a value that was spread committed",
+        "sim: an acceptor asked for a fragment that was spread",
         "sim: an acceptor replaced a dealing that lost",
         "sim: an acceptor trimmed past its end",
         "sim: an acceptor was admitted after a loss",

@@ -168,7 +168,8 @@ impl Writes {
             Outcome::Refused(refusal) => self.answer(waiting, Err(refusal), out),
             Outcome::Returned => {
                 self.close(from);
-                waiting.write.is_resent |= waiting.write.spread_under.is_some();
+                // Its values may have been spread to members of that term alone.
+                waiting.write.is_resent = true;
                 self.unsent.insert(waiting);
             }
         }

@@ -174,6 +174,7 @@ impl RecentValues {
                 origins.insert(known.audience.origin);
             }
         }
+        meters::SUPPLIED_PIECES.inc_by(values.len() as u64);
         origins.into_iter().for_each(|origin| out.send(origin, Message::Late(receiver)));
         values
     }

@@ -132,6 +132,7 @@ impl Spreader {
         }
         // A standby may be the backup, which needs them first of all.
         for &id in audience.keepers.iter().filter(|&&id| id != settings.id) {
+            meters::SPREAD_PIECES.inc_by(pieces.len() as u64);
             out.send(id, Message::Spread(audience.clone().into(), pieces.clone()));
         }
         let to = (audience.rank, audience.acceptors);
@@ -151,6 +152,7 @@ impl Spreader {
 impl Parcel {
     fn deal(self, settings: &Settings, out: &mut Outbox) {
         let (dealer, (rank, acceptors)) = (settings.dealer.clone(), self.to);
+        meters::SPREAD_PIECES.inc_by((self.values.len() * acceptors.len()) as u64);
         out.run(Lane::Any, move || {
             let numbers = Vec::from_iter(acceptors.iter());
             let pieces = dealer.deal_pieces(&self.values, &numbers);

@@ -17,12 +17,15 @@ pub struct Spread {
     dealer: Dealer,
     machine: Arc<dyn StateMachine>,
     values: HashMap<Handle, (Sealed, BTreeSet<AcceptorId>)>,
+    pub latest: Handle,
+    pub pieces_sent: usize,
 }
 
 impl Spread {
     pub fn new(scenario: &Scenario, history: &History) -> Self {
         let machine = history.state_machine((&scenario.tuning).into());
-        Self { dealer: Keyring::dealer(scenario), machine, values: HashMap::new() }
+        let (values, latest, pieces_sent) = Default::default();
+        Self { dealer: Keyring::dealer(scenario), machine, values, latest, pieces_sent }
     }
 
     pub fn took(&mut self, command: &Bytes) {
@@ -38,6 +41,7 @@ impl Spread {
             let own = self.fragment(*handle, Address::default(), number).body;
             assert!(own == body, "P3: acceptor {number} was spread a fragment that is not its own");
             self.values.entry(*handle).and_modify(|(_, holders)| _ = holders.insert(to));
+            (self.latest, self.pieces_sent) = (*handle, self.pieces_sent + 1);
         }
     }
 

@@ -34,6 +34,8 @@ mod serve_first;
 mod slow_machines;
 #[cfg(test)]
 mod slow_refills;
+#[cfg(test)]
+mod spreading;
 mod unfit_leaders;
 #[cfg(test)]
 mod value_scripts;

@@ -2,7 +2,8 @@
 //! while each cloud provider records all that reaches its acceptors. Needs `etcdctl`.
 //!
 //! `tap` records, `checks` judges the record, and `leaks` shows that each check can fail.
-//! `values` does both for fragments, and `releases` for what is told of their deaths.
+//! `values` does both for fragments, `spreading` for those that standbys send, and
+//! `releases` for what is told of their deaths.
 //! `pool` does the same for several shards whose members move, and `former_holders` tries to
 //! have a provider or a machine sent one share number too many.
 
@@ -12,6 +13,7 @@ mod intruder;
 mod leaks;
 mod pool;
 mod releases;
+mod spreading;
 mod stage;
 mod tap;
 mod tls;

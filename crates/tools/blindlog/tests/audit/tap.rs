@@ -5,6 +5,7 @@
 //! keeper ── the cluster's TLS ──▶ tap ── the provider's own TLS ──▶ an unmodified acceptor
 //! ```
 
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use bytes::Bytes;
 use config::{Cluster, Node};
 use membership::Directory;
 use parking_lot::Mutex;
-use paxos::{AcceptorId, Fragment, Reply, Request, Share, Tag};
+use paxos::{AcceptorId, Fragment, Piece, Reply, Request, Share, Tag};
 use serde_json::Value;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -213,18 +214,42 @@ impl Recording {
         self.messages.iter().flat_map(shares_in).map(|it| Share { fragments: Vec::new(), ..it })
     }
 
+    /// With the share number that each was sent under.
+    pub fn pieces(&self) -> impl Iterator<Item = (AcceptorId, Piece)> {
+        self.requests().flat_map(|request| match request {
+            Request::Spread(number, pieces) => pieces.into_iter().map(|it| (number, it)).collect(),
+            _ => Vec::new(),
+        })
+    }
+
+    /// Those that have an address. One that is only named has the body of its piece, if that came.
     pub fn fragments(&self) -> impl Iterator<Item = Sent> {
-        self.messages.iter().flat_map(|message| {
+        let pieces: HashMap<_, _> = self.pieces().map(|(_, it)| (it.handle, it.body)).collect();
+        let lists = self.messages.iter().flat_map(|message| {
             let mut lists = Vec::from_iter(
                 shares_in(message).into_iter().map(|it| (it.fragments, it.number, Some(it.tag))),
             );
             if let Ok(Request::Backfill(_, it)) = wire::decode(message.clone()) {
                 lists.push((it.fragments, it.number, None));
             }
-            lists.into_iter().flat_map(|(fragments, number, with)| {
-                fragments.into_iter().map(move |fragment| Sent { fragment, number, with })
-            })
+            lists
+        });
+        let sent = lists.flat_map(|(fragments, number, with)| {
+            fragments.into_iter().map(move |fragment| Sent { fragment, number, with })
+        });
+        sent.filter_map(move |mut sent| {
+            if let Some(handle) =
+                sent.fragment.handle.take().filter(|_| sent.fragment.body.is_empty())
+            {
+                sent.fragment.body = pieces.get(&handle)?.clone();
+            }
+            Some(sent)
         })
+    }
+
+    /// With an address or without.
+    pub fn fragment_bodies(&self) -> impl Iterator<Item = Bytes> {
+        self.fragments().map(|it| it.fragment.body).chain(self.pieces().map(|(_, it)| it.body))
     }
 }
 

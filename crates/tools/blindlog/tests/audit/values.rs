@@ -98,8 +98,8 @@ pub fn only_its_own_fragments(evidence: &Evidence) -> Result<()> {
 
 /// The records are letters and digits, some are saved twice, and all are padded with zeros.
 pub fn fragments_look_random(evidence: &Evidence) -> Result<()> {
-    let all = evidence.recordings.iter().flat_map(Recording::fragments);
-    let bodies = all.map(|it| it.fragment.body).unique().collect_vec();
+    let all = evidence.recordings.iter().flat_map(Recording::fragment_bodies);
+    let bodies = all.unique().collect_vec();
     ensure!(!bodies.is_empty(), "no fragment was recorded");
     let mut words = bodies.iter().flat_map(|body| body.chunks_exact(WORD));
     ensure!(words.all_unique(), "fragments have bytes in common");
@@ -120,8 +120,8 @@ pub fn sizes_fall_in_classes(evidence: &Evidence) -> Result<()> {
     };
     let classes = (16..32usize).cartesian_product(4..12).map(|(bits, shift)| bits << shift);
     let lengths: HashSet<_> = classes.map(|class| class.div_ceil(stripes) + SEAL_BYTES).collect();
-    for sent in evidence.recordings.iter().flat_map(Recording::fragments) {
-        ensure!(lengths.contains(&sent.fragment.body.len()), "{:?} is in no class", sent.fragment);
+    for body in evidence.recordings.iter().flat_map(Recording::fragment_bodies) {
+        ensure!(lengths.contains(&body.len()), "a fragment of {} bytes is in no class", body.len());
     }
     Ok(())
 }

@@ -31,7 +31,7 @@ use crate::liars::Liars;
 use crate::log::Log;
 use crate::lost_acceptors::{Lease, LostAcceptors};
 use crate::members::Members;
-use crate::messages::{Audience, Heartbeat, Lead, Message, RequestId, Write};
+use crate::messages::{Heartbeat, Lead, Message, RequestId};
 use crate::outbox::{Outbox, Output};
 use crate::peers::Peers;
 use crate::pending::{Reads, Refusals, Writes};
@@ -322,7 +322,10 @@ impl Keeper {
                 if term.lead() == Lead { ballot, serving: true, closing: false } =>
             {
                 if from != self.settings.id {
-                    self.note_spread(&writes, *audience, now);
+                    let spared =
+                        self.recent_values.note_submit(&writes, *audience, &self.settings, now);
+                    // A rival is tried with all that a leader would have to send without help.
+                    self.scorer.count_sent(spared);
                 }
                 term.handle_submit(from, writes, context!(self, now));
             }
@@ -402,15 +405,6 @@ impl Keeper {
             | (Message::Feed(_) | Message::Fed { .. }, Some(_))
             | (Message::TakeOver(_) | Message::Fetched(..) | Message::Spread(..), _) => {}
         }
-    }
-
-    /// Another keeper has spread the values of `writes`. A rival is tried with all that a leader would
-    /// have to send without that help.
-    fn note_spread(&mut self, writes: &[Write], audience: Audience, now: Duration) {
-        let acceptors = audience.acceptors.len() as u64;
-        let pieces = self.recent_values.note_writes(writes, audience, &self.settings, now);
-        let bytes: u64 = pieces.iter().map(|it| it.body.len() as u64).sum();
-        self.scorer.count_sent(bytes * acceptors / self.settings.dealer.batch_to_share_ratio());
     }
 
     fn handle_heartbeat(&mut self, from: KeeperId, heartbeat: Heartbeat, now: Duration) {

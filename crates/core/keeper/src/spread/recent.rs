@@ -48,6 +48,20 @@ impl RecentValues {
         pieces
     }
 
+    /// Another keeper has submitted `writes`. Returns about how many bytes it sends acceptors in our place.
+    pub fn note_submit(
+        &mut self,
+        writes: &[Write],
+        audience: Audience,
+        settings: &Settings,
+        now: Duration,
+    ) -> u64 {
+        let acceptors = audience.acceptors.len();
+        let pieces = self.note_writes(writes, audience, settings, now);
+        let bytes: usize = pieces.iter().map(|it| it.body.len() * acceptors).sum();
+        bytes as u64 / settings.dealer.batch_to_share_ratio()
+    }
+
     pub fn note(&mut self, pieces: Vec<Piece>, audience: Audience, now: Duration) {
         let bytes = pieces.iter().map(|it| it.body.len() + Fragment::OVERHEAD_BYTES).sum();
         let (audience, supplied) = (Arc::new(audience), AcceptorSet::default());

@@ -57,8 +57,10 @@ fn a_keeper_whose_pieces_come_late_leaves_them_to_the_leader() {
     let (mut story, keepers) = busy(Seating::Fixed);
     story.world.cx.network.spread_lag = 40 * MS;
     story.save_at(&keepers, 800 * MS);
-    let sent = story.sent_for_each_saved(&keepers, 1200 * MS);
-    assert!(sent.iter().sum::<f64>() < 5.0, "{sent:?}");
+    let before = story.world.cx.oracle.spread.pieces_sent;
+    let fragments = story.save_at(&keepers[1..], 1200 * MS) * 7;
+    let pieces = story.world.cx.oracle.spread.pieces_sent - before;
+    assert!(pieces < fragments / 3, "{pieces} of {fragments} were spread or supplied");
     story.world.cx.network.spread_lag = Duration::ZERO;
     story.wait(4000 * MS);
     let sent = story.sent_for_each_saved(&keepers, 400 * MS);

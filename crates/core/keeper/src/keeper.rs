@@ -39,7 +39,7 @@ use crate::progress::Progress;
 use crate::ranking::{Limits, Probe, Relay, Scorer};
 use crate::repair::{CatchUpRate, NeedFetcher, ValueFetcher, ValueServer};
 use crate::settings::Settings;
-use crate::spread::{Arrivals, Reach, RecentValues, Spreader};
+use crate::spread::{Arrivals, Batch, Reach, RecentValues, Spreader};
 use crate::status::Offence;
 use crate::streak::Streak;
 use crate::term::{self, Context, Term};
@@ -160,6 +160,7 @@ impl Keeper {
         let mut fresh = Self::new(settings, store, StdRng::from_rng(&mut self.rng), now);
         fresh.subscription.succeed(&self.subscription);
         std::mem::swap(&mut fresh.writes, &mut self.writes);
+        std::mem::swap(&mut fresh.spreader, &mut self.spreader);
         let copies = std::mem::take(&mut self.copies).survive(&self.log);
         *self = Self {
             copies,
@@ -516,11 +517,9 @@ impl Keeper {
         let is_cut_off = answering.is_empty();
         let Self { log, peers, settings, out, .. } = self;
         let writes = self.writes.poll(serving, log, settings, now, out);
-        if let Some((leader, ballot)) = serving.filter(|_| !writes.is_empty()) {
-            let (reach, recent) = (Reach { peers, rank, answering }, &mut self.recent_values);
-            self.spreader.submit((leader, ballot, writes), &reach, recent, settings, now, out);
-        }
-        self.spreader.poll(settings, now, out);
+        let batch = serving.map(|(leader, ballot)| Batch { leader, ballot, writes });
+        let reach = Reach { peers, rank, answering };
+        self.spreader.poll(batch, &reach, &mut self.recent_values, settings, now, out);
         self.recent_values.expire(now);
         if self
             .writes

@@ -15,4 +15,4 @@ mod spreader;
 
 pub(crate) use arrivals::Arrivals;
 pub(crate) use recent::RecentValues;
-pub(crate) use spreader::{Reach, Spreader};
+pub(crate) use spreader::{Batch, Reach, Spreader};

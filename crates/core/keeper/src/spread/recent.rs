@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use dealing::{Entry, Sealed};
 use paxos::spread::Stash;
 use paxos::{AcceptorId, AcceptorSet, Fragment, Handle, KeeperId, Piece, Rank, Request, Slot};
+use wire::Message as _;
 
 use crate::messages::{Audience, MESSAGE_BYTES, Message, Receiver, Write, fill};
 use crate::outbox::Outbox;
@@ -19,10 +21,11 @@ pub(crate) struct RecentValues {
 }
 
 struct Known {
-    value: Sealed,
+    /// Not parsed until that is needed, since the keeper's thread would wait for the memory.
+    sealed: Bytes,
     audience: Arc<Audience>,
     /// A liar must not have one value dealt over and over.
-    supplied: AcceptorSet,
+    supplied: Option<Box<AcceptorSet>>,
 }
 
 impl RecentValues {
@@ -30,22 +33,6 @@ impl RecentValues {
         // Only the newer half is named, and that should cover a value until it commits.
         let bytes_max = tuning.queue_bytes.saturating_add(tuning.window_bytes).saturating_mul(2);
         Self { stash: Stash::new(bytes_max, tuning.election_timeout), named_to: BTreeMap::new() }
-    }
-
-    /// Returns their values. Those of a write that is resent will be sealed afresh, and do not count.
-    pub fn note_writes(
-        &mut self,
-        writes: &[Write],
-        audience: Audience,
-        settings: &Settings,
-        now: Duration,
-    ) -> Vec<Piece> {
-        let mut pieces = Vec::with_capacity(writes.len());
-        for write in writes.iter().filter(|it| !it.is_resent) {
-            settings.machine.visit_values(&write.command, &mut |it| pieces.push(piece(&it)));
-        }
-        self.note(pieces.clone(), audience, now);
-        pieces
     }
 
     /// Another keeper has submitted `writes`. Returns about how many bytes it sends acceptors in our place.
@@ -56,22 +43,17 @@ impl RecentValues {
         settings: &Settings,
         now: Duration,
     ) -> u64 {
-        let acceptors = audience.acceptors.len();
-        let pieces = self.note_writes(writes, audience, settings, now);
-        let bytes: usize = pieces.iter().map(|it| it.body.len() * acceptors).sum();
+        let pieces = pieces_of(writes, settings);
+        let bytes = pieces.iter().map(|it| it.body.len()).sum::<usize>() * audience.acceptors.len();
+        self.note(pieces, audience, now);
         bytes as u64 / settings.dealer.batch_to_share_ratio()
     }
 
     pub fn note(&mut self, pieces: Vec<Piece>, audience: Audience, now: Duration) {
         let bytes = pieces.iter().map(|it| it.body.len() + Fragment::OVERHEAD_BYTES).sum();
-        let (audience, supplied) = (Arc::new(audience), AcceptorSet::default());
-        let known = |Piece { handle, body }| {
-            Some((
-                handle,
-                Known { value: Sealed::parse(body)?, audience: audience.clone(), supplied },
-            ))
-        };
-        self.stash.add(pieces.into_iter().filter_map(known).collect(), bytes, now);
+        let audience = Arc::new(audience);
+        let known = |sealed| Known { sealed, audience: audience.clone(), supplied: None };
+        self.stash.add(pieces.into_iter().map(|it| (it.handle, known(it.body))), bytes, now);
     }
 
     pub fn expire(&mut self, now: Duration) {
@@ -122,7 +104,7 @@ impl RecentValues {
         let gaps = values.filter(|it| it.body.as_bytes().is_empty());
         for (gap, handle) in gaps.zip(std::mem::take(handles)) {
             match self.stash.get_mut(handle) {
-                Some(known) => gap.body = known.value.clone(),
+                Some(known) => gap.visit_bulk(&mut |it| it.clone_from(&known.sealed)),
                 None => handles.push(handle),
             }
         }
@@ -147,6 +129,7 @@ impl RecentValues {
         out: &mut Outbox,
     ) -> bool {
         let is_owed = |Known { audience, supplied, .. }: &mut Known| {
+            let supplied = &mut **supplied.get_or_insert_default();
             let is_owed =
                 audience.rank == rank && audience.acceptors.without(*supplied).contains(to);
             supplied.insert(to);
@@ -184,7 +167,7 @@ impl RecentValues {
             if let Some(known) = self.stash.get_mut(handle)
                 && is_owed(known)
             {
-                values.push(known.value.clone());
+                values.extend(Sealed::parse(known.sealed.clone()));
                 origins.insert(known.audience.origin);
             }
         }
@@ -192,6 +175,15 @@ impl RecentValues {
         origins.into_iter().for_each(|origin| out.send(origin, Message::Late(receiver)));
         values
     }
+}
+
+/// The values of a write that is resent will be sealed afresh, and do not count.
+pub(super) fn pieces_of(writes: &[Write], settings: &Settings) -> Vec<Piece> {
+    let mut pieces = Vec::with_capacity(writes.len());
+    for write in writes.iter().filter(|it| !it.is_resent) {
+        settings.machine.visit_values(&write.command, &mut |it| pieces.push(piece(&it)));
+    }
+    pieces
 }
 
 fn piece(value: &Sealed) -> Piece {

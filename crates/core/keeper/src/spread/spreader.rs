@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use dealing::Sealed;
 use paxos::{AcceptorSet, Ballot, KeeperId, Piece, Rank};
 
-use super::recent::RecentValues;
+use super::recent::{RecentValues, pieces_of};
 use crate::job::{Finished, Lane};
 use crate::messages::{Audience, MESSAGE_BYTES, Message, Receiver, Write, fill};
 use crate::outbox::Outbox;
@@ -19,14 +20,24 @@ pub(crate) struct Spreader {
     load: (f64, Duration),
     /// Until when each is left to the leader, and for how long that was set.
     pauses: BTreeMap<Receiver, (Duration, Duration)>,
+    /// Under load, writes gather for half a `batch_interval`, since each batch now goes to two keepers.
+    batch: Option<Batch>,
+    sent_at: Duration,
     parcel: Option<Parcel>,
+}
+
+/// Writes for the leader of one term.
+pub(crate) struct Batch {
+    pub leader: KeeperId,
+    pub ballot: Ballot,
+    pub writes: Vec<Write>,
 }
 
 /// A message costs both ends as much as 50 KB in it do, so values gather for the acceptors. They have
 /// the time: their slot must first be executed, copied to a standby and synced.
 struct Parcel {
     to: (Rank, AcceptorSet),
-    values: Vec<Sealed>,
+    values: Vec<Bytes>,
     bytes: usize,
     due_at: Duration,
 }
@@ -40,30 +51,34 @@ pub(crate) struct Reach<'a> {
 }
 
 impl Spreader {
-    /// Sends `writes` to the leader of `ballot`, and their values to whoever else should have them.
-    pub fn submit(
+    /// Takes in a `new` batch, and sends what is due: writes to their leader, and their values to
+    /// whoever else should have them.
+    pub fn poll(
         &mut self,
-        (leader, ballot, mut writes): (KeeperId, Ballot, Vec<Write>),
+        new: Option<Batch>,
         reach: &Reach,
         recent: &mut RecentValues,
         settings: &Settings,
         now: Duration,
         out: &mut Outbox,
     ) {
-        let mut audience = Audience::of(settings.id);
-        if self.is_busy(&writes, settings, now) {
-            self.widen(&mut audience, (leader, ballot), reach, now);
-        }
-        while !writes.is_empty() {
-            let count = fill(writes.iter().map(Write::weight), MESSAGE_BYTES);
-            let mut writes = Vec::from_iter(writes.drain(..count));
-            if audience.keepers != [leader] {
-                let pieces = recent.note_writes(&writes, audience.clone(), settings, now);
-                self.send(pieces, &audience, settings, now, out);
+        let tuning = &settings.tuning;
+        if let Some(mut new) = new.filter(|it| !it.writes.is_empty()) {
+            if let Some(former) = self.batch.take_if(|it| it.ballot != new.ballot) {
+                self.submit(former, reach, recent, settings, now, out);
             }
-            let version = Some(audience.rank.1).filter(|_| !audience.acceptors.is_empty());
-            writes.iter_mut().for_each(|write| write.spread_under = version);
-            out.send(leader, Message::Submit { ballot, writes, audience: audience.clone().into() });
+            self.count(&new.writes, settings, now);
+            let writes = std::mem::take(&mut new.writes);
+            self.batch.get_or_insert(new).writes.extend(writes);
+        }
+        let due_at = self.sent_at + tuning.batch_interval / 2 * self.is_busy(settings).into();
+        if let Some(batch) = self.batch.take_if(|_| out.is_due(due_at, now)) {
+            self.submit(batch, reach, recent, settings, now, out);
+        }
+        let is_due =
+            |it: &mut Parcel| it.bytes >= tuning.batch_bytes_max || out.is_due(it.due_at, now);
+        if let Some(parcel) = self.parcel.take_if(is_due) {
+            parcel.deal(settings, out);
         }
     }
 
@@ -79,21 +94,43 @@ impl Spreader {
         }
     }
 
-    pub fn poll(&mut self, settings: &Settings, now: Duration, out: &mut Outbox) {
-        let is_due = |it: &mut Parcel| {
-            it.bytes >= settings.tuning.batch_bytes_max || out.is_due(it.due_at, now)
-        };
-        if let Some(parcel) = self.parcel.take_if(is_due) {
-            parcel.deal(settings, out);
+    fn submit(
+        &mut self,
+        Batch { leader, ballot, mut writes }: Batch,
+        reach: &Reach,
+        recent: &mut RecentValues,
+        settings: &Settings,
+        now: Duration,
+        out: &mut Outbox,
+    ) {
+        self.sent_at = now;
+        let mut audience = Audience::of(settings.id);
+        if self.is_busy(settings) {
+            self.widen(&mut audience, (leader, ballot), reach, now);
         }
+        while !writes.is_empty() {
+            let count = fill(writes.iter().map(Write::weight), MESSAGE_BYTES);
+            let mut writes = Vec::from_iter(writes.drain(..count));
+            if audience.keepers != [leader] {
+                let pieces = pieces_of(&writes, settings);
+                self.spread(&pieces, &audience, settings, now, out);
+                recent.note(pieces, audience.clone(), now);
+            }
+            let version = Some(audience.rank.1).filter(|_| !audience.acceptors.is_empty());
+            writes.iter_mut().for_each(|write| write.spread_under = version);
+            out.send(leader, Message::Submit { ballot, writes, audience: audience.clone().into() });
+        }
+    }
+
+    fn count(&mut self, writes: &[Write], settings: &Settings, now: Duration) {
+        let (bytes, at) = self.load;
+        let kept = bytes / (1.0 + (now - at).div_duration_f64(settings.timing().heartbeat));
+        self.load = (kept + writes.iter().map(|it| it.command.len() as f64).sum::<f64>(), now);
     }
 
     /// Below a full batch in each heartbeat, by default 21 MB/s, the leader's link has room to spare,
     /// and spreading would only make more messages.
-    fn is_busy(&mut self, writes: &[Write], settings: &Settings, now: Duration) -> bool {
-        let (bytes, at) = self.load;
-        let kept = bytes / (1.0 + (now - at).div_duration_f64(settings.timing().heartbeat));
-        self.load = (kept + writes.iter().map(|it| it.command.len() as f64).sum::<f64>(), now);
+    fn is_busy(&self, settings: &Settings) -> bool {
         self.load.0 >= settings.tuning.batch_bytes_max as f64
     }
 
@@ -119,9 +156,9 @@ impl Spreader {
         }
     }
 
-    fn send(
+    fn spread(
         &mut self,
-        pieces: Vec<Piece>,
+        pieces: &[Piece],
         audience: &Audience,
         settings: &Settings,
         now: Duration,
@@ -133,7 +170,7 @@ impl Spreader {
         // A standby may be the backup, which needs them first of all.
         for &id in audience.keepers.iter().filter(|&&id| id != settings.id) {
             meters::SPREAD_PIECES.inc_by(pieces.len() as u64);
-            out.send(id, Message::Spread(audience.clone().into(), pieces.clone()));
+            out.send(id, Message::Spread(audience.clone().into(), pieces.to_vec()));
         }
         let to = (audience.rank, audience.acceptors);
         if let Some(parcel) = self.parcel.take_if(|it| it.to != to) {
@@ -144,7 +181,7 @@ impl Spreader {
             let parcel =
                 self.parcel.get_or_insert(Parcel { to, values: Vec::new(), bytes: 0, due_at });
             parcel.bytes += pieces.iter().map(|it| it.body.len()).sum::<usize>();
-            parcel.values.extend(pieces.into_iter().filter_map(|it| Sealed::parse(it.body)));
+            parcel.values.extend(pieces.iter().map(|it| it.body.clone()));
         }
     }
 }
@@ -155,7 +192,8 @@ impl Parcel {
         meters::SPREAD_PIECES.inc_by((self.values.len() * acceptors.len()) as u64);
         out.run(Lane::Any, move || {
             let numbers = Vec::from_iter(acceptors.iter());
-            let pieces = dealer.deal_pieces(&self.values, &numbers);
+            let values = Vec::from_iter(self.values.into_iter().filter_map(Sealed::parse));
+            let pieces = dealer.deal_pieces(&values, &numbers);
             Ok(Finished::Pieces(rank, numbers.into_iter().zip(pieces).collect()))
         });
     }

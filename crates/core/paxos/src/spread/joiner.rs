@@ -42,7 +42,7 @@ impl<To: Clone> Joiner<To> {
             Request::Spread(number, pieces) if number == self.number => {
                 let bytes = pieces.iter().map(|it| it.body.len() + Fragment::OVERHEAD_BYTES).sum();
                 let items = pieces.into_iter().map(|it| (it.handle, it.body));
-                self.stash.add(items.collect(), bytes, now);
+                self.stash.add(items, bytes, now);
             }
             Request::Spread(..) => {}
             Request::Accept(session, accept) => {

@@ -27,9 +27,10 @@ fn a_restored_keeper_sends_no_share_to_a_former_holder() {
     KEEPERS.iter().chain(&others).for_each(|name| stage.kill(name));
     let before = former.each_ref().map(|tap| tap.recording());
     stage.serve_from(&backup, "keeper-b1");
-    eventually("the former holders to be called", || {
+    // The first to answer may send it onward, before it has said anything to the other.
+    eventually("a former holder to be called", || {
         let mut both = former.iter().zip(&before);
-        both.all(|(tap, before)| tap.recording().messages.len() > before.messages.len())
+        both.any(|(tap, before)| tap.recording().messages.len() > before.messages.len())
     });
     others.iter().for_each(|name| stage.serve(name));
     (0..3).for_each(|_| stage.put(&new_key(), &text(2000)));

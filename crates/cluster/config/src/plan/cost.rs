@@ -52,9 +52,11 @@ pub fn write(cluster: &Cluster, load: Load, f: &mut Formatter) -> fmt::Result {
         [Role::Keeper, Role::Acceptor].map(|it| most(it).unwrap_or(0));
     let (held, stored) = (keeper_shards as f64, acceptor_shards as f64 * share);
     if shards.len() == 1 {
-        let (dealt, in_all) = (flow(dealt), flow(dealt + rate));
-        writeln!(f, "  The leader sends the acceptors {dealt}.")?;
-        writeln!(f, "  With the standbys' feed it sends {in_all}, and any keeper may lead.")?;
+        let keepers = shards[0].keepers.len() as f64;
+        let (part, alone) = (flow((dealt + rate * (keepers - 1.0)) / keepers), flow(dealt + rate));
+        writeln!(f, "  The keepers send the acceptors {}.", flow(dealt))?;
+        writeln!(f, "  If clients keep them all equally busy, each sends {part} in all.")?;
+        writeln!(f, "  A leader that has every client sends {alone}, and any keeper may lead.")?;
         writeln!(f, "  A standby receives {}. A keeper needs {} of disk.", flow(rate), size(log))?;
     } else {
         let keepers = cluster.keepers().count();

@@ -128,10 +128,10 @@ impl Spreader {
         self.load = (kept + writes.iter().map(|it| it.command.len() as f64).sum::<f64>(), now);
     }
 
-    /// Below a full batch in each heartbeat, by default 21 MB/s, the leader's link has room to spare,
-    /// and spreading would only make more messages.
+    /// Below two full batches in each heartbeat, by default 42 MB/s, the leader needs under 4 Gbit/s
+    /// for all three keepers. Spreading's messages would cost a sixth more CPU there.
     fn is_busy(&self, settings: &Settings) -> bool {
-        self.load.0 >= settings.tuning.batch_bytes_max as f64
+        self.load.0 >= 2.0 * settings.tuning.batch_bytes_max as f64
     }
 
     fn widen(

@@ -131,13 +131,13 @@ mod tests {
     #[test]
     fn what_is_late_is_asked_for_once_and_in_the_end_its_accept_is_lost() {
         let probe = || Request::probe(Rank::default());
-        let requests = [(0, accept(0, &[1])), (6, probe()), (60, accept(1, &[])), (600, probe())];
+        let requests = [(0, accept(0, &[1])), (11, probe()), (60, accept(1, &[])), (600, probe())];
         assert_eq!(trace(requests), ["", "lacks[1]", "", "1[]"]);
     }
 
     #[test]
     fn a_fragment_of_another_number_joins_nothing() {
-        let requests = [(0, accept(0, &[1])), (9, spread(AcceptorId(5), &[1]))];
+        let requests = [(0, accept(0, &[1])), (11, spread(AcceptorId(5), &[1]))];
         assert_eq!(trace(requests), ["", "lacks[1]"]);
     }
 }

@@ -32,7 +32,7 @@ impl<M> Line<M> {
 
     /// Returns the messages that may go on. `fill` puts in what has come, and returns what has not.
     ///
-    /// `ask` is told of that once, after 5 ms by default: a piece that is merely overtaken comes
+    /// `ask` is told of that once, after 10 ms by default: a piece that is merely overtaken comes
     /// sooner than an answer could. A message that still waits after half a silence is dropped.
     pub fn advance(
         &mut self,
@@ -44,7 +44,7 @@ impl<M> Line<M> {
         for waiting in self.0.iter_mut().filter(|it| !it.is_whole) {
             let missing = fill(&mut waiting.message);
             waiting.is_whole = missing.is_empty();
-            let is_late = !waiting.is_whole && now >= waiting.came_at + timing.heartbeat / 10;
+            let is_late = !waiting.is_whole && now >= waiting.came_at + timing.heartbeat / 5;
             if is_late && !std::mem::replace(&mut waiting.has_asked, true) {
                 ask(&waiting.message, missing);
             }

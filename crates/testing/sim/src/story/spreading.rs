@@ -128,7 +128,7 @@ fn a_holder_does_not_leave_while_values_that_it_was_sent_are_being_executed() {
 
 /// Each keeper takes enough to spread it. The leader comes first.
 fn busy(seating: Seating) -> (Story, [KeeperId; 3]) {
-    let tuning = Tuning { batch_bytes_max: 4 * RECORD_BYTES, ..Tuning::default() };
+    let tuning = Tuning { batch_bytes_max: 2 * RECORD_BYTES, ..Tuning::default() };
     let mut story = calm(tuning, |scenario| scenario.seating = seating);
     story.world.is_operator_away = true;
     story.require_service("the first start");

@@ -4,6 +4,7 @@
 - [what-a-write-costs](../what-a-write-costs.md): timing each stage, the roofline, and why link-time optimisation stays off.
 - [the-cost-of-a-request](../the-cost-of-a-request.md): one task for each connection, what HTTP/2 and TLS alone cost, and resuming many watches.
 - [the-cost-of-a-slot](../the-cost-of-a-slot.md): fewer Accepts for acceptors that no commit waits for, and why links keep rustls's records.
+- [spreading-values](../spreading-values.md): each keeper sends the values that it took, what that costs in CPU, and what limits one log on one machine.
 - [cleaning-at-the-peak](../cleaning-at-the-peak.md): pacing by a forecast, the ten-minute run, and where a write's time goes.
 - [a-head-start-for-cleaning](../a-head-start-for-cleaning.md): why writers waited for a compactor that was not busy, and a lane for the copying.
 - [shared-disk](../shared-disk.md): what sets the tail, and a feed that was a core's work.

@@ -43,6 +43,7 @@ func main() {
 	parallel := flag.Int("parallel", 1, "clusters at a time")
 	shards := flag.Int("shards", 1, "logs in each cluster; more than one adds the rounds that move them")
 	cache := flag.String("cache", "", "the keepers' cache_bytes. With 64KiB nearly every read is of the disk, and writes step aside")
+	spread := flag.Bool("spread", false, "batches of 16KiB, so that keepers send their own values even under this load")
 	only := flag.String("only", "", "run only the rounds whose names match this regular expression")
 	flag.Parse()
 	wanted, err := regexp.Compile(*only)
@@ -72,10 +73,14 @@ func main() {
 		options := r.layout
 		options.Sharing, options.Load, options.Seed = sharing, cmp.Or(options.Load, weight), *seed<<16+uint64(number)
 		options.Load.IDs = *ids
+		options.Tuning = map[string]any{}
 		if *cache != "" {
-			options.Tuning = map[string]any{"cache_bytes": *cache}
-			maps.Copy(options.Tuning, r.layout.Tuning)
+			options.Tuning["cache_bytes"] = *cache
 		}
+		if *spread {
+			options.Tuning["batch_bytes_max"] = "16KiB"
+		}
+		maps.Copy(options.Tuning, r.layout.Tuning)
 		if !wanted.MatchString(r.name()) {
 			continue
 		}
@@ -87,7 +92,7 @@ func main() {
 			fmt.Printf("%6.0fs  %-22s %-6s %3d faults %8d requests  ",
 				time.Since(began).Seconds(), r.name(), sharing, report.Faults, report.Requests)
 			if err != nil {
-				fmt.Printf("FAILED (again: -seed %d -soak %d -steps %d -shards %d -heavy=%t -ids=%t -cache=%s -only '^%s$')\n%v\n", *seed, *soakFaults, *stepFaults, *shards, *heavy, *ids, *cache, r.name(), err)
+				fmt.Printf("FAILED (again: -seed %d -soak %d -steps %d -shards %d -heavy=%t -ids=%t -spread=%t -cache=%s -only '^%s$')\n%v\n", *seed, *soakFaults, *stepFaults, *shards, *heavy, *ids, *spread, *cache, r.name(), err)
 			} else {
 				fmt.Println("ok")
 			}

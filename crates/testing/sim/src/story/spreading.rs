@@ -167,7 +167,8 @@ impl Story {
     fn sent_for_each_saved(&mut self, keepers: &[KeeperId], duration: Duration) -> [f64; 3] {
         let nodes = [0, 1, 2].map(|id| Node::Keeper(KeeperId(id)));
         self.world.cx.network.uplinks = nodes.map(|it| (it, Uplink::default())).into();
-        let saved = (self.save_at(keepers, duration) * RECORD_BYTES) as f64;
+        let saved = (self.save_at(keepers, duration)
+            * self.world.cx.scenario.workload.value_bytes_max) as f64;
         nodes.map(|it| self.world.cx.network.uplinks[&it].carried_bytes as f64 / saved)
     }
 

@@ -14,21 +14,20 @@ use crate::network::{Cut, Uplink};
 use crate::oracle::Operation;
 use crate::scenario::Seating;
 
+const RECORD_BYTES: usize = 8000;
 const PAUSE: Duration = Duration::from_millis(4);
 
 #[test]
 fn no_keeper_sends_more_than_its_part() {
-    // A slot has only a record or two here, so those must be large for its header not to count.
-    let (mut story, keepers) = busy_with(32_000, Seating::Fixed);
-    let sent = story.sent_for_each_saved(&keepers, 200 * MS);
+    let (mut story, keepers) = busy(Seating::Fixed);
+    let sent = story.sent_for_each_saved(&keepers, 400 * MS);
     assert!(sent.iter().all(|it| (1.4..1.7).contains(it)), "{sent:?}");
     story.lose_every_keeper();
 }
 
 #[test]
 fn under_a_light_load_no_value_goes_back_to_the_keeper_that_took_it() {
-    let mut story =
-        calm(Tuning::default(), |it| (it.keepers, it.workload.value_bytes_max) = (2, 8000));
+    let mut story = calm(Tuning::default(), |scenario| scenario.keepers = 2);
     story.require_service("the first start");
     story.wait(1000 * MS);
     let (leader, standby) = (story.leader(), KeeperId(1 - story.leader().0));
@@ -127,15 +126,10 @@ fn a_holder_does_not_leave_while_values_that_it_was_sent_are_being_executed() {
     story.expect_waits_below(&[origin], 1000 * MS);
 }
 
-fn busy(seating: Seating) -> (Story, [KeeperId; 3]) {
-    busy_with(8000, seating)
-}
-
 /// Each keeper takes enough to spread it. The leader comes first.
-fn busy_with(record_bytes: usize, seating: Seating) -> (Story, [KeeperId; 3]) {
-    let tuning = Tuning { batch_bytes_max: 2 * record_bytes, ..Tuning::default() };
-    let mut story =
-        calm(tuning, |it| (it.seating, it.workload.value_bytes_max) = (seating, record_bytes));
+fn busy(seating: Seating) -> (Story, [KeeperId; 3]) {
+    let tuning = Tuning { batch_bytes_max: 2 * RECORD_BYTES, ..Tuning::default() };
+    let mut story = calm(tuning, |scenario| scenario.seating = seating);
     story.world.is_operator_away = true;
     story.require_service("the first start");
     story.wait(1000 * MS);
@@ -148,8 +142,7 @@ fn busy_with(record_bytes: usize, seating: Seating) -> (Story, [KeeperId; 3]) {
 
 impl Story {
     fn save(&mut self, at: KeeperId) {
-        let put =
-            Operation::Put { key: at.0, bytes: self.world.cx.scenario.workload.value_bytes_max };
+        let put = Operation::Put { key: at.0, bytes: RECORD_BYTES };
         self.world.keepers[usize::from(at.0)].call(Some(put), &mut self.world.cx);
     }
 
@@ -166,9 +159,10 @@ impl Story {
     /// The bytes that each of the first three keepers sends, for each that is saved at `keepers`.
     fn sent_for_each_saved(&mut self, keepers: &[KeeperId], duration: Duration) -> [f64; 3] {
         let nodes = [0, 1, 2].map(|id| Node::Keeper(KeeperId(id)));
+        // Any jitter would let Appends overtake each other on an uplink, and be sent again.
+        self.world.cx.scenario.latency = Duration::ZERO;
         self.world.cx.network.uplinks = nodes.map(|it| (it, Uplink::default())).into();
-        let saved = (self.save_at(keepers, duration)
-            * self.world.cx.scenario.workload.value_bytes_max) as f64;
+        let saved = (self.save_at(keepers, duration) * RECORD_BYTES) as f64;
         nodes.map(|it| self.world.cx.network.uplinks[&it].carried_bytes as f64 / saved)
     }
 

@@ -31,6 +31,7 @@ mod share;
 mod sightings;
 mod signed;
 mod site_keys;
+pub mod spread;
 mod statements;
 
 pub use acceptor::Acceptor;
@@ -50,7 +51,7 @@ pub use quorums::{QuorumError, Quorums};
 pub use room::Room;
 pub use score::{Ability, Reading, Score};
 pub use secured::Secured;
-pub use share::{Fragment, Share, Sharing, Tag};
+pub use share::{Fragment, Handle, Piece, Share, Sharing, Tag};
 pub use sightings::Sightings;
 #[cfg(feature = "test-key")]
 pub use signed::TestKey;

@@ -67,7 +67,10 @@ pub fn rejected(rejection: Rejection) -> Status {
         AnswerGone { .. } => Code::AlreadyExists,
         Loading | Deleting => Code::Unavailable,
         IdTooOld | NotEmpty | LoadTakenOver | LoadOutOfOrder => Code::FailedPrecondition,
-        LeaseNotFound => Code::NotFound,
+        LeaseNotFound | LeaseNotCopied(_) => Code::NotFound,
+        LeaseExists | LeaseFull => Code::FailedPrecondition,
+        LeaseTooLong => Code::OutOfRange,
+        LeaseOfAnother => Code::PermissionDenied,
         Malformed => Code::Internal,
     };
     Status::new(code, rejection.to_string())

@@ -1,4 +1,4 @@
-//! etcd's v3 gRPC API on a keeper's client port: KV, Watch, and what tools ask about a cluster.
+//! etcd's v3 gRPC API on a keeper's client port: KV, Watch, Lease, and what tools ask about a cluster.
 //!
 //! It trusts the keeper, and a client only as far as its rights go: every request is checked,
 //! and each client gets a bounded share of memory and threads. Every read is linearizable.
@@ -9,6 +9,7 @@ mod administration;
 mod admission;
 mod answer;
 mod arrivals;
+mod audit;
 mod backlog;
 mod calls;
 mod closing;
@@ -16,6 +17,7 @@ mod cluster;
 mod connection;
 mod cork;
 mod deletion;
+mod elections;
 mod errors;
 mod fetching;
 mod gateway;
@@ -26,6 +28,7 @@ mod inflow;
 mod keepalive;
 mod key_life;
 mod kv;
+mod leases;
 mod load;
 mod metadata;
 mod metering;
@@ -75,6 +78,7 @@ struct Api {
     /// A thread for requests that take long even to decode and check.
     large_calls: Place,
     tails: watch::Tails,
+    flushes: audit::Flushes,
     closing: closing::Closing,
     /// Whether the room for connections is running short.
     is_crowded: AtomicBool,
@@ -101,6 +105,7 @@ pub async fn serve(
         gate,
         readers: Readers::default(),
         large_calls: Reactors::start("large-calls", 1, || ())?.next_place(),
+        flushes: audit::Flushes::default(),
         closing: closing::Closing::default(),
         is_crowded: AtomicBool::new(false),
     });
@@ -113,7 +118,10 @@ pub async fn serve(
     let threads = tokio::runtime::Handle::current().metrics().num_workers();
     let reactors = Reactors::start("clients", threads, gather)?;
     api.clone().answer_other_keepers(reactors.clone());
+    let others = api.cluster.shards().iter().filter(|it| it.id != records::leases::HOME);
+    let _settling = JoinSet::from_iter(others.map(|it| api.clone().settle_copies(it.id)));
     let mut port = Arrivals::open(api.clone()).await?;
+    let scribe = audit::Scribe::start(api.host.clone(), api.flushes.clone());
     let mut connections = JoinSet::new();
     let mut stop = std::pin::pin!(stop);
     let asked_at = loop {
@@ -136,6 +144,7 @@ pub async fn serve(
         () = all_answered => {}
         () = api.closing.run(asked_at) => {}
     }
+    scribe.stop().await;
     Ok(())
 }
 

@@ -17,6 +17,7 @@ mod deletion;
 mod erasure;
 mod history;
 mod ids;
+pub mod leases;
 mod load;
 mod lost;
 mod merge;
@@ -49,7 +50,7 @@ pub use branch::{
 };
 pub use chunk::{Chunk, last_chunk, read_chunk, read_loaded};
 pub use counts::derive;
-pub use deletion::is_unfinished_delete;
+pub use deletion::{finish_delete, is_unfinished_delete};
 pub use erasure::{ERASED_PREFIX_BYTES_MAX, erase_command, list_erasures, prefix_end};
 pub use history::History;
 pub use ids::{ID_BYTES_MAX, IdLimits, RequestId};
@@ -66,6 +67,7 @@ pub use sweep::Retention;
 pub use validate::WRITE_BYTES_MAX;
 
 use ids::Ids;
+use leases::{LeaseClock, Leasing};
 use range::Reading;
 use rows::{Counters, Latest};
 use sweep::Pace;
@@ -87,6 +89,8 @@ pub struct Records {
     pace: Pace,
     upcoming: Upcoming,
     ids: Ids,
+    lease_clock: LeaseClock,
+    trail: trail::Ledger,
     has_branches: bool,
     shard_key: Option<ShardKey>,
 }
@@ -106,6 +110,8 @@ impl Records {
             pace: Pace::default(),
             upcoming: Upcoming::default(),
             ids,
+            lease_clock: LeaseClock::default(),
+            trail: trail::Ledger::default(),
             has_branches: true,
             shard_key: None,
         }
@@ -119,6 +125,10 @@ impl Records {
     /// Stores the key with the first record, where [`shard_key()`] finds it.
     pub fn with_shard_key(self, shard_key: Option<ShardKey>) -> Self {
         Self { shard_key, ..self }
+    }
+
+    pub fn with_trail(self, trail: trail::Ledger) -> Self {
+        Self { trail, ..self }
     }
 
     pub fn with_id_limits(self, limits: IdLimits) -> Self {
@@ -135,7 +145,7 @@ impl Records {
         }
         let was_loading = Counters::load(tx)?.is_loading;
         let history_age = *self.history_age.lock();
-        let reply = load::execute(command, tx, history_age)?;
+        let reply = load::execute(command, tx, history_age, &self.lease_clock)?;
         let has_begun = !was_loading && Counters::load(tx)?.is_loading;
         if let Some(key) = self.shard_key.as_ref().filter(|_| has_begun) {
             shard_key::save(key, tx);
@@ -143,8 +153,14 @@ impl Records {
         Ok(reply)
     }
 
+    fn leasing<'a>(&'a self, tx: &'a mut Transaction) -> Leasing<'a> {
+        let history_age = *self.history_age.lock();
+        Leasing { tx, clock: &self.lease_clock, pace: &self.pace, history_age }
+    }
+
     /// The deletes that no command is waiting for.
     fn delete_in_background(&self, tx: &mut Transaction) -> Result<(), Failure> {
+        self.leasing(tx).expire()?;
         if Counters::load(tx)?.is_deleting {
             let mut writing = Writing::begin(tx, 0, *self.history_age.lock())?;
             deletion::advance(&mut writing)?;
@@ -168,11 +184,25 @@ impl Records {
         if command.first() == Some(&backup_note::BACKUP) {
             return backup_note::execute(command, tx);
         }
+        if command.first() == Some(&trail::APPEND) {
+            let reply = self.trail.append(&command, tx)?.then(|| rejection::accept(&()));
+            return Ok(reply.ok_or(Rejection::Malformed)?);
+        }
+        if command.first() == Some(&trail::GIVE_UP) {
+            trail::Ledger::give_up(&command, tx)?;
+            return Ok(rejection::accept(&()));
+        }
         if command.first() == Some(&erasure::ERASE) {
             return erasure::execute(command, tx);
         }
         if command.first() == Some(&load::LOAD) {
             return self.load(command, tx);
+        }
+        if command.first() == Some(&deletion::DELETION) {
+            return deletion::finish(&command, tx);
+        }
+        if command.first() == Some(&leases::LEASE) {
+            return self.leasing(tx).execute(&command);
         }
         let is_unmarked = branch::take_guard(&mut command)?;
         let response_bytes = ResponseLimit::of(&command)?.bytes();
@@ -236,6 +266,10 @@ impl StateMachine for Records {
         })
     }
 
+    fn visit_values(&self, command: &Bytes, visit: &mut dyn FnMut(dealing::Sealed)) {
+        sealing::visit_likely_values(command.clone(), visit);
+    }
+
     fn prepare(&self, commands: &[Bytes], tx: &mut Transaction) -> Result<(), store::Error> {
         let mut keys = Vec::new();
         for (request, _) in commands.iter().cloned().flat_map(Request::parse) {
@@ -258,6 +292,7 @@ impl StateMachine for Records {
     fn housekeep(&self, tx: &mut Transaction) -> Result<(), store::Error> {
         self.delete_in_background(tx).map_err(Failure::into_fault)?;
         self.ids.housekeep(tx)?;
+        self.trail.housekeep(tx)?;
         let retention = (self.retention)().at(tx.live_bytes());
         *self.history_age.lock() = retention.age;
         let date_seconds = clock::Clock::tick(tx, retention.age)?;

@@ -6,7 +6,8 @@ use std::time::Duration;
 use config::Tuning;
 use keeper::{Input, State};
 use liar::{Lie, Loot, Plot};
-use paxos::{AcceptorId, KeeperId, Membership, Reply, Slot, TestKey};
+use paxos::messages::{Probed, Relayed};
+use paxos::{AcceptorId, KeeperId, Membership, Reply, Score, Slot, TestKey};
 
 use super::Story;
 use super::scripts::{MS, acceptor, calm};
@@ -52,6 +53,32 @@ fn a_restored_keeper_answers_no_read_while_another_leads() {
     }
     assert_eq!(story.world.keepers[0].served[1], Duration::ZERO);
     assert!(story.world.keepers[1].served[0] > story.world.cx.now - 3000 * MS);
+}
+
+/// A relayed score is verified only once three acceptors tell of it. The oracle checks who is named.
+#[test]
+fn a_newcomer_is_not_named_for_a_score_that_its_predecessor_forged() {
+    let mut story = pool();
+    let (leader, [_, unheard]) = (usize::from(story.leader().0), story.standbys());
+    story.crash_for_good(&[unheard]);
+    let forge = |story: &mut Story, number| {
+        story.crash_for_good(&[acceptor(number)]);
+        story.world.cx.oracle.accusations.lies(AcceptorId(number));
+        story.wait(100 * MS);
+        let score = Score { keeper: unheard.id(), number: 1, ..Score::default() };
+        let score = TestKey(0xbad).signer(SHARD).sign(score);
+        let scores = vec![Relayed { score, age: Duration::ZERO }];
+        let reply = Reply::Probed(Probed { scores, ..Probed::default() });
+        let input = Input::FromAcceptor(acceptor(number).id(), reply);
+        story.world.keepers[leader].deliver(input, &mut story.world.cx);
+    };
+    forge(&mut story, 7);
+    story.world.replace(acceptor(7), acceptor(14));
+    story.step_until(|story| story.world.cx.is_seated(acceptor(14)));
+    [5, 6].into_iter().for_each(|number| forge(&mut story, number));
+    story.wait(200 * MS);
+    let status = story.world.keepers[leader].status(&story.world.cx).unwrap();
+    assert_eq!(Vec::from_iter(status.liars.iter().map(|it| it.acceptor.0)), [5, 6]);
 }
 
 /// By then its provider may hold another share number.

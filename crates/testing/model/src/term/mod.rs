@@ -265,13 +265,13 @@ impl Term {
         self.leader.send_shares(self.position(id)?, vec![share], NOW);
         self.has_leaked |= self.departed.contains(id);
         let accept = self.take_request(id)?;
-        self.exchange(id, self.before_dispersal(slot, accept), machine)
+        self.exchange(id, self.before_dispersal(slot, accept, machine), machine)
     }
 
     /// The shares of a locally secured slot all leave before any is answered. Here they leave one by
     /// one, so the last would otherwise always bring the word that a quorum has theirs.
     /// The leader does not send that word again, so a successor, which must commit, is left alone.
-    fn before_dispersal(&self, slot: Slot, mut request: Request) -> Request {
+    fn before_dispersal(&self, slot: Slot, mut request: Request, to: &Machine) -> Request {
         let by_copies = |by: Standbys| by.end(self.first_secured).max(by.end(self.backed_up));
         if let Request::Accept(_, accept) = &mut request
             && (by_copies(Standbys::Remote)..by_copies(Standbys::Any)).contains(&slot)
@@ -280,7 +280,10 @@ impl Term {
         {
             let mut watermarks = *accept.watermarks.unverified();
             watermarks.secured.firm_end = watermarks.secured.firm_end.min(slot);
-            accept.watermarks = signer().sign(watermarks);
+            // No real ones name more veterans than others do, and yet secure less.
+            if watermarks.cover(to.acceptor().watermarks().unverified()) {
+                accept.watermarks = signer().sign(watermarks);
+            }
         }
         request
     }

@@ -75,10 +75,10 @@ fn a_newcomer_is_not_named_for_a_score_that_its_predecessor_forged() {
     forge(&mut story, 7);
     story.world.replace(acceptor(7), acceptor(14));
     story.step_until(|story| story.world.cx.is_seated(acceptor(14)));
-    [5, 6].into_iter().for_each(|number| forge(&mut story, number));
+    [4, 5, 6].into_iter().for_each(|number| forge(&mut story, number));
     story.wait(200 * MS);
     let status = story.world.keepers[leader].status(&story.world.cx).unwrap();
-    assert_eq!(Vec::from_iter(status.liars.iter().map(|it| it.acceptor.0)), [5, 6]);
+    assert_eq!(Vec::from_iter(status.liars.iter().map(|it| it.acceptor.0)), [4, 5, 6]);
 }
 
 /// By then its provider may hold another share number.

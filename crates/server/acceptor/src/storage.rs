@@ -136,7 +136,7 @@ impl Storage {
         effects: impl IntoIterator<Item = (To, Effect)>,
     ) -> Result<Vec<(To, Reply)>> {
         let a_file_ago = self.appended_bytes.saturating_sub(self.options.value_file_bytes);
-        while self.collector.is_behind(a_file_ago) && self.collector.step()? {}
+        self.collector.hold_writer(a_file_ago)?;
         let mut replies = Vec::new();
         let mut effects = effects.into_iter().peekable();
         while let Some((to, effect)) = effects.next() {

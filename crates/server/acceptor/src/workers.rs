@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, TryRecvError};
 use std::time::{Duration, Instant};
 
 use config::Tuning;
@@ -22,9 +22,6 @@ const JOB_BYTES: u64 = 1 << 10;
 
 /// How often an idle writer looks at the free space, and any writer takes a step of purging.
 const TICK: Duration = Duration::from_millis(100);
-
-/// How often an idle collector looks for releases.
-const COLLECTOR_TICK: Duration = Duration::from_millis(25);
 
 /// How long the trim point must have stood still before trimmed shares are purged.
 const PURGE_AFTER: Duration = Duration::from_secs(10);
@@ -137,12 +134,7 @@ pub fn fetch(share_reader: ShareReader, fetches: Receiver<Fetch>) -> Result<()> 
 }
 
 pub fn collect(collector: Collector, stopped: Receiver<()>) -> Result<()> {
-    loop {
-        let pause = if collector.step()? { Duration::ZERO } else { COLLECTOR_TICK };
-        if stopped.recv_timeout(pause) != Err(RecvTimeoutError::Timeout) {
-            return Ok(());
-        }
-    }
+    collector.run(|| stopped.try_recv() != Err(TryRecvError::Empty))
 }
 
 /// Reads all shares and then all fragments back, again and again. The first pass starts at once,

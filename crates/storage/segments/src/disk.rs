@@ -3,6 +3,7 @@
 mod huge_page;
 #[cfg(feature = "sim")]
 mod memory;
+mod page_cache;
 mod real;
 mod side_thread;
 mod spares;
@@ -67,6 +68,10 @@ pub trait Disk: Send + Sync {
         0
     }
 
+    /// Says that the folder holds about so many bytes, and that what is written to it will be read
+    /// once more before it goes. If they fit in memory, recycled files are [cached](File::is_cached).
+    fn expect_to_reread(&self, _bytes: u64) {}
+
     fn sync_names(&self) -> io::Result<()>;
 
     /// Writes about so many bytes, but at least a block, to a file that has no name, and syncs them.
@@ -97,7 +102,14 @@ pub trait File: Send + Sync {
     /// Returns fewer than `length` bytes only if the file ends first.
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>>;
 
-    /// Like [`File::read_at`], for bytes that are needed only once: they pass through no cache.
+    /// Like [`File::read_at`], into the caller's memory. Returns how many bytes were read.
+    fn read_into(&self, offset: u64, to: &mut [u8]) -> io::Result<usize> {
+        let bytes = self.read_at(offset, to.len())?;
+        to[..bytes.len()].copy_from_slice(&bytes);
+        Ok(bytes.len())
+    }
+
+    /// Like [`File::read_into`], for bytes that are needed only once: they pass through no cache.
     /// `blocks` are whole, and part of a [`Disk::write_buffer`]. Returns how many bytes were read.
     fn read_once(&self, offset: u64, blocks: &mut [u8]) -> io::Result<usize> {
         read_and_uncache(self, offset, blocks)
@@ -117,6 +129,17 @@ pub trait File: Send + Sync {
         self.write_at(offset, blocks)
     }
 
+    /// Whether all that is written through this handle stays in the cache, and reaches the device
+    /// only with a sync or a [`File::write_back`].
+    fn is_cached(&self) -> bool {
+        false
+    }
+
+    /// Waits until the device has been given these bytes. They are not durable yet.
+    fn write_back(&self, _place: Range<u64>) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Adds whole blocks of zeros, and takes their space from the disk. `place` begins at its end.
     fn extend(&self, place: Range<u64>) -> io::Result<()> {
         self.write_at(place.start, &vec![0; (place.end - place.start) as usize])
@@ -128,8 +151,7 @@ pub trait File: Send + Sync {
 }
 
 fn read_and_uncache(file: &(impl File + ?Sized), at: u64, to: &mut [u8]) -> io::Result<usize> {
-    let bytes = file.read_at(at, to.len())?;
+    let length = file.read_into(at, to)?;
     file.uncache(at, to.len());
-    to[..bytes.len()].copy_from_slice(&bytes);
-    Ok(bytes.len())
+    Ok(length)
 }

@@ -74,7 +74,8 @@ impl FileWriter {
     pub fn put(&mut self, mut bytes: &[u8]) -> io::Result<()> {
         self.checksum.iter_mut().for_each(|checksum| checksum.update(bytes));
         loop {
-            let mut room = &mut self.buffer[self.buffered_bytes..];
+            let end = self.write_bytes_max.clamp(self.padded_bytes(), self.buffer.len());
+            let mut room = &mut self.buffer[self.buffered_bytes..end];
             let count = room.write(bytes)?;
             self.buffered_bytes += count;
             bytes = &bytes[count..];
@@ -157,9 +158,13 @@ impl FileWriter {
         self.checksum.iter_mut().for_each(crc32fast::Hasher::reset);
     }
 
+    fn padded_bytes(&self) -> usize {
+        self.buffered_bytes.next_multiple_of(self.block_bytes)
+    }
+
     /// Fills the buffer's last block with zeros, and returns where that ends.
     fn pad(&mut self) -> usize {
-        let padded_bytes = self.buffered_bytes.next_multiple_of(self.block_bytes);
+        let padded_bytes = self.padded_bytes();
         self.buffer[self.buffered_bytes..padded_bytes].fill(0);
         padded_bytes
     }
@@ -168,8 +173,12 @@ impl FileWriter {
         let padded_bytes = self.pad();
         let file = self.file.as_ref().expect("it has a file");
         for piece in self.buffer[..padded_bytes].chunks(self.write_bytes_max) {
-            file.write_at(self.written_bytes.into(), piece)?;
+            let start = self.written_bytes.into();
+            file.write_at(start, piece)?;
             self.written_bytes += piece.len() as u32;
+            if self.write_bytes_max < usize::MAX && file.is_cached() {
+                file.write_back(start..self.written_bytes.into())?;
+            }
         }
         self.buffered_bytes = 0;
         Ok(())

@@ -342,13 +342,17 @@ impl Shared {
 
     pub fn must_wait_for_compaction(&self, coming_bytes: u64) -> bool {
         let held_bytes = self.held_bytes();
-        let totals = self.state().mark.totals;
+        let (totals, files) = (self.state().mark.totals, &self.entries.values.files);
+        let taken_bytes = held_bytes + coming_bytes + files.unfinished_bytes();
         let mut ceiling = self.ceiling.lock();
         // Files that wait to be recycled are in the folder too, and are freed if they are in the way.
-        let room_bytes = ceiling.bytes.saturating_sub(held_bytes + coming_bytes);
-        let retired_bytes = self.disk.limit_retired(room_bytes);
+        let spare_bytes_max = ceiling.with_unfinished(&self.options).saturating_sub(taken_bytes);
+        let retired_bytes = self.disk.limit_retired(spare_bytes_max);
+        let retired_bytes = if retired_bytes > spare_bytes_max { retired_bytes } else { 0 };
+        ceiling.coming_bytes = ceiling.coming_bytes.max(coming_bytes);
+        let coming_bytes = coming_bytes + files.withheld_bytes();
         ceiling.is_passed(held_bytes, retired_bytes, coming_bytes, totals, &self.options)
-            || self.entries.values.files.must_wait_for_compaction()
+            || files.must_wait_for_compaction()
     }
 
     /// Follows each write of entries or values. The maintainer's own look comes too seldom to steer by.

@@ -2,6 +2,7 @@
 //! that it lacks. After any error it must be dropped, and the folder opened again.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use paxos::{Address, Slot};
 use segments::{Companion, FileWriter, Log, Result, Salt};
@@ -27,6 +28,8 @@ struct Output {
     synced: usize,
     /// Where the next file begins. Files that reached past each other would slow every lookup.
     limit: Slot,
+    /// How long it was when it was recycled.
+    recycled_bytes: u64,
 }
 
 impl Values {
@@ -36,6 +39,15 @@ impl Values {
 }
 
 impl Output {
+    /// A recycled file is closed just short of its old length. Growing it would add a write of
+    /// metadata to every commit, and cutting it holds up the device.
+    fn has_room(&self, writer: &FileWriter, file_bytes: u64) -> bool {
+        let (offset, recycled_bytes) = (u64::from(writer.offset()), self.recycled_bytes);
+        let is_filled = recycled_bytes >= file_bytes / 2
+            && offset + format::table_bytes(self.cells.len()) >= recycled_bytes / 50 * 49;
+        offset < file_bytes && !is_filled
+    }
+
     /// All its values have become durable.
     fn show(&mut self, writer: &FileWriter) {
         if self.synced < self.cells.len() {
@@ -52,8 +64,7 @@ impl Appender {
         let fits =
             self.output.as_ref().zip(self.writer.as_ref()).is_some_and(|(output, writer)| {
                 let last = output.cells.last().expect("a file begins with a value").address;
-                let has_room =
-                    u64::from(writer.offset()) < file_bytes && address.slot < output.limit;
+                let has_room = output.has_room(writer, file_bytes) && address.slot < output.limit;
                 last < address && (last.slot == address.slot || has_room)
             });
         if !fits {
@@ -90,6 +101,8 @@ impl Appender {
         let full_bytes = self.values.0.options.file_bytes;
         let companion = Companion { name: &output.name, writer, full_bytes };
         log.commit(entries, Some(companion))?;
+        let new_bytes = output.cells[output.synced..].iter().map(Cell::stored_bytes).sum();
+        self.values.0.committed_bytes.fetch_add(new_bytes, Ordering::Relaxed);
         output.show(writer);
         Ok(())
     }
@@ -103,20 +116,26 @@ impl Appender {
         Ok(())
     }
 
-    pub(crate) fn begin(&mut self, first: Slot, end: End, expected_bytes: u64) -> Result<()> {
+    /// Returns how long the file is already.
+    pub(crate) fn begin(&mut self, first: Slot, end: End, expected_bytes: u64) -> Result<u64> {
         let shared = &self.values.0;
         let (serial, salt) = (shared.take_serial(), Salt::draw(&*shared.folder.disk)?);
         let name = Name { first, end, serial, salt, is_old: false };
         let text = name.to_string();
         let handle = shared.folder.disk.create(&text, expected_bytes)?;
+        let (recycled_bytes, is_cached) = (handle.length()?, handle.is_cached());
         match &mut self.writer {
             Some(writer) => writer.switch_to(handle),
             None => self.writer = Some(FileWriter::new(&*shared.folder.disk, handle)?),
         }
         let file = ValueFile::new(name, shared.options.owner, 0);
         let limit = shared.next_start(first);
-        self.output = Some(Output { file, name: text, cells: Vec::new(), synced: 0, limit });
-        Ok(())
+        let mut state = file.state.write();
+        (state.recycled_bytes, state.is_cached) = (recycled_bytes, is_cached);
+        drop(state);
+        let (name, cells) = (text, Vec::new());
+        self.output = Some(Output { file, name, cells, synced: 0, limit, recycled_bytes });
+        Ok(recycled_bytes)
     }
 
     /// See [`FileWriter::limit_writes`]. It must have begun a file.

@@ -36,6 +36,12 @@ pub(crate) struct Shared {
     pub damaged: Mutex<Vec<Address>>,
     /// While compaction is far behind: the size that the files should not pass.
     pub ceiling_bytes: AtomicU64,
+    /// See [`Values::withheld_bytes`].
+    pub withheld_bytes: AtomicU64,
+    /// The most that the file of the running compaction takes.
+    pub partial_bytes: AtomicU64,
+    /// The values of new slots, since the opening.
+    pub committed_bytes: AtomicU64,
 }
 
 #[derive(Default)]
@@ -103,7 +109,24 @@ impl Values {
     /// then get each byte that it frees, so they never wait for it to catch up altogether.
     pub fn must_wait_for_compaction(&self) -> bool {
         let ceiling = self.0.ceiling_bytes.load(Ordering::Relaxed);
-        ceiling < u64::MAX && self.bytes_on_disk() > ceiling
+        ceiling < u64::MAX && self.bytes_on_disk() + self.withheld_bytes() > ceiling
+    }
+
+    /// A compaction frees its files only at its end. Writers should leave this much of their room
+    /// alone, which falls as it goes on. They are then slowed evenly, instead of stopped.
+    pub fn withheld_bytes(&self) -> u64 {
+        self.0.withheld_bytes.load(Ordering::Relaxed)
+    }
+
+    /// What the folder holds besides [`Values::bytes_on_disk`]: a compaction's new file, and the
+    /// part of each recycled file that is yet to be written over.
+    pub fn unfinished_bytes(&self) -> u64 {
+        let unfilled = |file: &Arc<ValueFile>| {
+            let state = file.state.read();
+            state.recycled_bytes.saturating_sub(state.bytes)
+        };
+        let unfilled_bytes: u64 = self.0.catalog.read().open.iter().map(unfilled).sum();
+        unfilled_bytes + self.0.partial_bytes.load(Ordering::Relaxed)
     }
 
     /// Durably drops the values of `from` and all later slots, and needs no space. An
@@ -151,6 +174,9 @@ impl Values {
             next_serial: names.iter().map(|(name, _)| name.serial + 1).max().unwrap_or(0).into(),
             damaged: Mutex::default(),
             ceiling_bytes: u64::MAX.into(),
+            withheld_bytes: 0.into(),
+            partial_bytes: 0.into(),
+            committed_bytes: 0.into(),
         }));
         let files =
             names.iter().map(|&(name, bytes)| (ValueFile::new(name, options.owner, bytes), name));

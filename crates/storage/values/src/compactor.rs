@@ -1,4 +1,11 @@
-//! The [`Compactor`] learns which values are dead, and rewrites the emptiest files without them.
+//! The [`Compactor`] learns which values are dead, and decides when and how fast to rewrite the
+//! emptiest files without them. See `journal/cleaning-in-the-troughs.md`.
+//!
+//! | [`Need`] | when | copies for each byte freed | how fast |
+//! |---|---|---|---|
+//! | `Spare` | Writers are in a trough | Up to 4 | With what they leave of their peak rate |
+//! | `Due` | The allowed garbage is used up | Up to 8 | In step with the writers |
+//! | `Urgent` | Writers would soon have to wait | Up to 8, or 64 if the disk is low | At full speed |
 //!
 //! Survivors go into a file of their own, in the place of their sources. So values that have
 //! outlived others stay together, and a cold file is never touched. It needs no key and no
@@ -7,32 +14,38 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use paxos::Address;
 use segments::Result;
 
+use crate::choice::{self, Limits, Size};
 use crate::conversion::{Conversion, Convert};
-use crate::copier::Pace;
+use crate::copier::{Cost, Pace};
 use crate::file::ValueFile;
+use crate::load::Load;
 use crate::{Copier, Values};
 
-/// At most so many neighbours are merged at once.
-const SOURCES_MAX: usize = 16;
+/// After uniform overwrites, files that cost no more than this hold four fifths of the garbage.
+const COPIED_PER_FREED_WHEN_SPARE: u64 = 4;
+const COPIED_PER_FREED_WHEN_DUE: u64 = 8;
 
-/// They hold no more than so many full files. All are freed at once, and more could not be recycled.
-const SOURCE_FILES_MAX: u64 = 4;
+/// If no garbage is allowed, as on a disk that is low. Deleting 2% of the values then makes room.
+const COPIED_PER_DEAD_WHEN_LOW: u64 = 64;
 
-/// A file counts for this part of a full one besides its bytes, so that small ones get merged.
-const FILE_COST_DIVISOR: u64 = 128;
+/// A trough is not used for less garbage than this part of what is allowed.
+const SPARE_GARBAGE_DIVISOR: u64 = 8;
 
-/// A compaction counts for this part of a full file besides what it copies.
-const COMPACTION_COST_DIVISOR: u64 = 16;
+/// In full files a second: the least pace of an idle node, and of a compaction that has begun.
+const IDLE_FILES_PER_SECOND: f64 = 1.0 / 4.0;
+const BEGUN_FILES_PER_SECOND: f64 = 1.0 / 64.0;
 
-/// No compaction copies more than so many bytes for each that it frees.
-const COPIED_PER_FREED_MAX: u64 = 8;
+/// A compaction that is due frees bytes so many times as fast as writers add them.
+const FREED_PER_WRITTEN: f64 = 1.5;
 
-/// Unless no garbage is allowed, as on a disk that is low. Deleting 2% of the values then makes room.
-const COPIED_PER_FREED_MAX_WHEN_LOW: u64 = 64;
+/// From a value's death to the end of the compaction that frees it, with room for a slow one.
+/// Writers should have room for this long.
+const LEAD: Duration = Duration::from_millis(750);
 
 /// A commit waits at the disk behind whatever was asked of it before. So a compaction reads and
 /// writes this much at a time, and more only as it falls behind. See `journal/write-path.md`.
@@ -46,18 +59,37 @@ pub struct Compactor {
     values: Values,
     /// None while it is lent.
     copier: Option<Copier>,
+    load: Load,
+    /// As of the last look at the files.
+    garbage_bytes: u64,
+    has_many_files: bool,
     garbage_bytes_max: u64,
-    wanted_room_bytes: u64,
-    /// Whether there may be something to compact that there was not at the last look.
+    owners_room_bytes: u64,
+    /// Whether there may be something to compact that there was not at the last look,
     has_news: bool,
+    /// and the need for which that look found nothing.
+    met_need: Need,
+    plan: Plan,
     conversion: Option<Conversion>,
 }
 
-#[derive(Clone, Copy)]
-struct Size {
-    bytes: u64,
-    live_bytes: u64,
-    dead_bytes: u64,
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Need {
+    Nothing,
+    Spare,
+    Due,
+    /// With how often the size of a piece is doubled.
+    Urgent(u64),
+}
+
+/// What paces the running compaction.
+#[derive(Default)]
+struct Plan {
+    cost: Cost,
+    /// The writers' running total when it became due.
+    due_from: Option<u64>,
+    /// By the time that has passed.
+    earned_bytes: f64,
 }
 
 impl Values {
@@ -65,9 +97,14 @@ impl Values {
         Compactor {
             values: self.clone(),
             copier: Some(Copier::new(self.clone(), None)),
+            load: Load::default(),
+            garbage_bytes: 0,
+            has_many_files: false,
             garbage_bytes_max: u64::MAX,
-            wanted_room_bytes: 0,
+            owners_room_bytes: u64::MAX,
             has_news: false,
+            met_need: Need::Nothing,
+            plan: Plan::default(),
             conversion: None,
         }
     }
@@ -104,6 +141,7 @@ impl Compactor {
             start = end;
         }
         self.has_news = true;
+        self.look();
         absent.extend(live);
         Ok(absent)
     }
@@ -115,41 +153,64 @@ impl Compactor {
         self.garbage_bytes_max = bytes_max;
     }
 
-    /// While writers are short of room, half the allowed garbage is enough to compact. The more they
-    /// lack, the larger the pieces.
-    pub fn ask_for_room(&mut self, bytes: u64) {
-        self.has_news |= self.wanted_room_bytes == 0 && bytes > 0;
-        self.wanted_room_bytes = bytes;
+    /// For an owner with a bound of its own: writers must wait after so many more bytes.
+    pub fn note_room(&mut self, bytes: u64) {
+        self.owners_room_bytes = bytes;
+    }
+
+    /// Says that time has passed. Without that it uses no trough, and works only at full speed.
+    pub fn tick(&mut self, elapsed: Duration) {
+        self.load.tick(elapsed, self.written_bytes());
+        let file_bytes = self.values.0.options.file_bytes as f64;
+        let rate = self.load.spare_bytes_per_second(file_bytes * IDLE_FILES_PER_SECOND);
+        self.plan.earned_bytes +=
+            rate.max(file_bytes * BEGUN_FILES_PER_SECOND) * elapsed.as_secs_f64();
     }
 
     /// Whether a step would do anything.
     pub fn has_work(&self) -> bool {
-        self.copier.as_ref().is_some_and(|it| self.has_news || it.has_work())
+        self.is_about_to_begin()
+            || self.copier.as_ref().is_some_and(|it| it.would_work(self.pace()))
+    }
+
+    /// Whether a compaction has begun, and is neither finished nor lent.
+    pub fn is_running(&self) -> bool {
+        self.copier.as_ref().is_some_and(Copier::is_running)
     }
 
     /// Whether all that is due has been compacted.
     pub fn is_done(&self) -> bool {
-        self.copier.is_some() && !self.has_work()
+        let is_ahead = self.is_running() && self.need() < Need::Due;
+        self.copier.is_some() && !self.is_about_to_begin() && (is_ahead || !self.is_running())
     }
 
     /// Whether the next step may begin a compaction, and so act on all that has been released.
     pub fn is_about_to_begin(&self) -> bool {
-        self.has_news && self.copier.as_ref().is_some_and(|it| !it.has_work())
+        self.copier.as_ref().is_some_and(|it| !it.is_running())
+            && (self.has_news || self.met_need < Need::Due && self.met_need < self.need())
     }
 
     /// A full disk only ends the compaction.
     pub fn step(&mut self) -> Result<()> {
         if self.is_about_to_begin() {
             self.begin()?;
-        } else if let Some(copier) = &mut self.copier {
-            copier.step()?;
+        } else if let Some(mut copier) = self.lend_copier() {
+            let result = copier.step();
+            self.copier = Some(copier);
+            result?;
         }
         self.rest_if_full();
         Ok(())
     }
 
-    /// The compaction that has begun, for another thread to finish. No other begins until it is back.
+    /// The compaction that has begun, for another thread to go on with while it
+    /// [has work](Copier::has_work). No other begins until it is back.
     pub fn lend_copier(&mut self) -> Option<Copier> {
+        if self.is_running() && self.need() >= Need::Due {
+            self.plan.due_from = self.plan.due_from.or(Some(self.written_bytes()));
+        }
+        let pace = self.pace();
+        self.copier.as_mut()?.set_pace(pace);
         self.copier.take_if(|it| it.has_work())
     }
 
@@ -160,43 +221,110 @@ impl Compactor {
 
     fn rest_if_full(&mut self) {
         if self.copier.as_mut().is_some_and(|it| std::mem::take(&mut it.found_disk_full)) {
-            self.rest();
+            self.rest(Need::Due);
         }
     }
 
-    fn begin(&mut self) -> Result<()> {
+    fn written_bytes(&self) -> u64 {
+        self.values.0.committed_bytes.load(Ordering::Relaxed)
+    }
+
+    fn need(&self) -> Need {
+        let (garbage, allowed) = (self.garbage_bytes, self.garbage_bytes_max);
+        // Garbage always keeps half of what it is allowed: the less there is, the more must be copied.
+        let lead = ((self.load.bytes_per_second * LEAD.as_secs_f64()) as u64).min(allowed / 2);
+        let lacking =
+            if garbage > allowed / 2 { lead.saturating_sub(self.owners_room_bytes) } else { 0 };
+        let excess = garbage.saturating_sub(allowed);
+        if excess == 0 && lacking == 0 && !self.has_many_files {
+            let is_spare = self.load.is_trough() && garbage > allowed / SPARE_GARBAGE_DIVISOR;
+            return if is_spare { Need::Spare } else { Need::Nothing };
+        }
+        // Of the way to where writers must wait. Pieces double three times on its last half.
+        let eighths = |part: u64, whole: u64| part / whole.div_ceil(8).max(1);
+        let by_room = eighths(lacking, lead).min(4 + lacking / ROOM_PER_DOUBLING);
+        let eighths = eighths(excess, self.excess_bytes_max()).max(by_room);
+        static NO_STEP: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| std::env::var_os("TRY_NO_STEP").is_some());
+        let can_keep_step = eighths < 4 && allowed > 0 && self.load.is_busy() && !*NO_STEP;
+        if can_keep_step { Need::Due } else { Need::Urgent(eighths.clamp(4, 7) - 4) }
+    }
+
+    fn pace(&self) -> Pace {
+        let Plan { cost, due_from, earned_bytes } = self.plan;
+        if let Need::Urgent(haste) = self.need() {
+            let (piece_bytes, buffers_per_step) = (PIECE_BYTES_MIN << haste, 1 << haste);
+            let ceiling = self.values.0.ceiling_bytes.load(Ordering::Relaxed);
+            let room_bytes = ceiling.saturating_sub(self.values.bytes_on_disk());
+            let room_bytes = Some(room_bytes.min(self.owners_room_bytes));
+            return Pace { piece_bytes, buffers_per_step, allowed_bytes: u64::MAX, room_bytes };
+        }
+        let written = due_from.map_or(0, |from| self.written_bytes() - from);
+        let part = FREED_PER_WRITTEN * written as f64 / cost.freed_bytes.max(1) as f64;
+        let allowed_bytes = (earned_bytes + part * cost.survivor_bytes as f64) as u64;
+        // Or it would be woken for every commit.
+        let unit = (self.values.0.options.file_bytes / 64).max(1);
+        let allowed_bytes = allowed_bytes / unit * unit;
+        Pace { piece_bytes: PIECE_BYTES_MIN, buffers_per_step: 1, allowed_bytes, room_bytes: None }
+    }
+
+    /// The closed files, by first slot.
+    fn look(&mut self) -> (Vec<Arc<ValueFile>>, Vec<Size>) {
         let files = self.values.0.closed();
-        let size = |file: &Arc<ValueFile>| {
-            let state = file.state.read();
-            let live_bytes = state.live_bytes.min(state.bytes);
-            Size { bytes: state.bytes, live_bytes, dead_bytes: state.dead_bytes }
-        };
-        let sizes = Vec::from_iter(files.iter().map(size));
-        let garbage_bytes = sizes.iter().map(|size| size.bytes - size.live_bytes).sum();
-        let mut chosen = self.choose(&sizes, garbage_bytes)?;
+        let sizes = Vec::from_iter(files.iter().map(|file| Size::of(file)));
+        self.garbage_bytes = sizes.iter().map(Size::garbage_bytes).sum();
+        let full_files =
+            self.values.bytes_on_disk() as f64 / self.values.0.options.file_bytes as f64;
+        self.has_many_files = files.len() > 64 + (8.0 * full_files) as usize;
+        (files, sizes)
+    }
+
+    fn begin(&mut self) -> Result<()> {
+        let ((files, sizes), need) = (self.look(), self.need());
+        let mut chosen = self.choose(&sizes, need)?;
         // Writers must not wait for garbage that no compaction would free.
-        self.set_ceiling(if chosen.is_some() { garbage_bytes } else { 0 });
+        self.set_ceiling(if chosen.is_some() { self.garbage_bytes } else { 0 });
+        let mut earned_bytes = 0.0;
         if let Some(conversion) = &mut self.conversion
             && conversion.takes_turn(chosen.is_some())
         {
             let free_bytes = self.values.0.folder.disk.free_bytes()?;
-            chosen = conversion.choose(&files, free_bytes / 2).map(|at| at..at + 1);
+            if let Some(at) = conversion.choose(&files, free_bytes / 2) {
+                // It has a pace of its own.
+                (chosen, earned_bytes) = (Some(at..at + 1), f64::INFINITY);
+            }
         }
         let Some(chosen) = chosen else {
-            self.rest();
+            self.rest(need);
             return Ok(());
         };
-        // Doubled three times on the last half of the way to where writers must wait.
-        let excess = garbage_bytes.saturating_sub(self.garbage_bytes_max);
-        let eighths = excess / self.excess_bytes_max().div_ceil(8).max(1);
-        let haste = (self.wanted_room_bytes / ROOM_PER_DOUBLING).min(3);
-        let piece_bytes = PIECE_BYTES_MIN << haste.max(eighths.clamp(4, 7) - 4);
-        let pace = Pace { piece_bytes, buffers_per_step: 1 << haste };
-        self.copier.as_mut().expect("it is not lent").begin(&files[chosen], pace)
+        let copier = self.copier.as_mut().expect("it is not lent");
+        let cost = copier.begin(&files[chosen])?;
+        (self.plan, self.has_news) = (Plan { cost, due_from: None, earned_bytes }, true);
+        Ok(())
     }
 
-    fn rest(&mut self) {
-        self.has_news = false;
+    fn choose(&self, sizes: &[Size], need: Need) -> Result<Option<Range<usize>>> {
+        let (dead, disk) = (choice::dead(sizes), &self.values.0.folder.disk);
+        let copied_per_freed = match need {
+            _ if dead.is_some() => return Ok(dead),
+            Need::Nothing => return Ok(None),
+            Need::Spare => COPIED_PER_FREED_WHEN_SPARE,
+            Need::Due | Need::Urgent(_) => COPIED_PER_FREED_WHEN_DUE,
+        };
+        let limits = Limits {
+            file_bytes: self.values.0.options.file_bytes,
+            block_bytes: disk.block_bytes() as u64,
+            // The other half is left to whoever is appending.
+            copied_bytes: disk.free_bytes()? / 2,
+            copied_per_freed,
+            copied_per_dead: if self.garbage_bytes_max == 0 { COPIED_PER_DEAD_WHEN_LOW } else { 0 },
+        };
+        Ok(choice::best(sizes, &limits))
+    }
+
+    fn rest(&mut self, met_need: Need) {
+        (self.has_news, self.met_need) = (false, met_need);
         self.set_ceiling(0);
     }
 
@@ -207,59 +335,13 @@ impl Compactor {
     }
 
     fn set_ceiling(&self, garbage_bytes: u64) {
-        let shared = &self.values.0;
+        let (shared, bytes) = (&self.values.0, self.values.bytes_on_disk());
         if garbage_bytes > self.garbage_bytes_max.saturating_add(self.excess_bytes_max()) {
-            let ceiling = self.values.bytes_on_disk() + 2 * shared.options.file_bytes;
-            shared.ceiling_bytes.fetch_min(ceiling, Ordering::Relaxed);
+            shared
+                .ceiling_bytes
+                .fetch_min(bytes + 2 * shared.options.file_bytes, Ordering::Relaxed);
         } else {
             shared.ceiling_bytes.store(u64::MAX, Ordering::Relaxed);
         }
-    }
-
-    /// The neighbours that free the most for each byte copied, if any are due.
-    fn choose(&self, sizes: &[Size], garbage_bytes: u64) -> Result<Option<Range<usize>>> {
-        let (disk, file_bytes) = (&self.values.0.folder.disk, self.values.0.options.file_bytes);
-        let is_due = garbage_bytes > self.garbage_bytes_max
-            || self.wanted_room_bytes > 0 && garbage_bytes > self.garbage_bytes_max / 2
-            || sizes.len() as u64 > 64 + 8 * self.values.bytes_on_disk() / file_bytes;
-        if let Some(dead) = sizes.iter().position(|size| size.live_bytes == 0) {
-            let run = sizes[dead..].iter().take(SOURCES_MAX).take_while(|it| it.live_bytes == 0);
-            return Ok(Some(dead..dead + run.count()));
-        } else if !is_due {
-            return Ok(None);
-        }
-        // The other half of the free space is left to whoever is appending.
-        let (copied_max, block_bytes) = (disk.free_bytes()? / 2, disk.block_bytes() as u64);
-        let mut best = None;
-        for first in 0..sizes.len() {
-            let (mut bytes, mut copied, mut dead) = (0, 0, 0);
-            for (last, size) in (first..).zip(&sizes[first..]).take(SOURCES_MAX) {
-                bytes += size.bytes + if last > first { file_bytes / FILE_COST_DIVISOR } else { 0 };
-                (copied, dead) = (copied + size.live_bytes, dead + size.dead_bytes);
-                let is_too_much =
-                    copied > file_bytes || bytes > (2 * SOURCE_FILES_MAX + 1) * file_bytes / 2;
-                if copied > copied_max || last > first && is_too_much {
-                    break;
-                }
-                // The new file has some padding of its own.
-                let freed = bytes.saturating_sub(copied + copied / 16 + 3 * block_bytes);
-                // A new file has no dead values, so this cannot go on for ever.
-                let surely_freed = if self.garbage_bytes_max == 0 {
-                    dead.saturating_sub(3 * block_bytes)
-                } else {
-                    0
-                };
-                let is_worthwhile = freed * COPIED_PER_FREED_MAX > copied
-                    || surely_freed * COPIED_PER_FREED_MAX_WHEN_LOW > copied;
-                let score = freed.max(surely_freed) as f64
-                    / (copied + file_bytes / COMPACTION_COST_DIVISOR) as f64;
-                // A young file is still emptying fast, so it gains more by being left.
-                let score = score * ((sizes.len() - last) as f64).sqrt();
-                if is_worthwhile && best.as_ref().is_none_or(|(top, _)| score > *top) {
-                    best = Some((score, first..last + 1));
-                }
-            }
-        }
-        Ok(best.map(|(_, files)| files))
     }
 }

@@ -3,13 +3,18 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use paxos::{Address, Slot};
-use segments::{Error, Result, WriteBuffer};
+use segments::{Error, File, Result, WriteBuffer};
 
 use crate::file::{Located, ValueFile};
 use crate::name::End;
 use crate::{Appender, Convert, Values};
+
+/// A read ends where the next survivor is further off than this part of a piece: 64 KiB at least,
+/// which take a solid-state disk about as long as being asked again.
+const SKIPPED_DIVISOR: u64 = 4;
 
 pub struct Copier {
     values: Values,
@@ -18,6 +23,7 @@ pub struct Copier {
     buffer: Option<WriteBuffer>,
     convert: Option<Convert>,
     running: Option<Compaction>,
+    pace: Pace,
     pub(crate) found_disk_full: bool,
 }
 
@@ -26,32 +32,79 @@ struct Compaction {
     sources: Vec<(Arc<ValueFile>, Slot)>,
     survivors: VecDeque<Located>,
     copied: Option<Address>,
-    pace: Pace,
+    copied_bytes: u64,
+    cost: Cost,
+    ration: Option<Ration>,
 }
 
+/// The writers' room, which is handed out as the rest of a compaction is done.
+#[derive(Clone, Copy)]
+struct Ration {
+    room_bytes: u64,
+    uncopied_bytes: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Cost {
+    pub survivor_bytes: u64,
+    pub freed_bytes: u64,
+}
+
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Pace {
     /// The disk is asked for this much at once.
     pub piece_bytes: usize,
     pub buffers_per_step: usize,
+    /// The compaction rests once it has copied this much in all.
+    pub allowed_bytes: u64,
+    /// What writers have left, if they may use it up before the compaction ends.
+    pub room_bytes: Option<u64>,
+}
+
+impl Compaction {
+    fn may_copy(&self, pace: Pace) -> bool {
+        self.copied_bytes < pace.allowed_bytes && !self.survivors.is_empty()
+    }
+
+    /// Writers get a quarter at once, and the last of it when a quarter of the work is left.
+    fn withheld_bytes(&mut self, pace: Pace) -> u64 {
+        let uncopied_bytes = self.cost.survivor_bytes - self.copied_bytes;
+        let room_bytes = pace.room_bytes.map(|bytes| bytes.min(self.cost.freed_bytes));
+        self.ration = room_bytes
+            .map(|room_bytes| self.ration.unwrap_or(Ration { room_bytes, uncopied_bytes }));
+        self.ration.map_or(0, |ration| {
+            let left = uncopied_bytes as f64 / ration.uncopied_bytes.max(1) as f64;
+            (ration.room_bytes as f64 * (left - 0.25).max(0.0)) as u64
+        })
+    }
 }
 
 impl Copier {
     pub(crate) fn new(values: Values, convert: Option<Convert>) -> Self {
-        let output = values.appender();
-        Self { values, output, buffer: None, convert, running: None, found_disk_full: false }
+        let (output, pace) = (values.appender(), Pace::default());
+        Self { values, output, buffer: None, convert, running: None, pace, found_disk_full: false }
     }
 
+    /// False also while a compaction rests.
     pub fn has_work(&self) -> bool {
-        self.running.is_some()
+        self.would_work(self.pace)
     }
 
     /// A full disk only ends the compaction.
     pub fn step(&mut self) -> Result<()> {
         let result = self.running.take().map_or(Ok(()), |compaction| self.go_on(compaction));
-        self.unless_full(result)
+        self.conclude(result)
     }
 
-    pub(crate) fn begin(&mut self, files: &[Arc<ValueFile>], pace: Pace) -> Result<()> {
+    pub(crate) fn would_work(&self, pace: Pace) -> bool {
+        self.running.as_ref().is_some_and(|it| it.may_copy(pace) || it.survivors.is_empty())
+    }
+
+    pub(crate) fn is_running(&self) -> bool {
+        self.running.is_some()
+    }
+
+    pub(crate) fn begin(&mut self, files: &[Arc<ValueFile>]) -> Result<Cost> {
         let sources = Vec::from_iter(files.iter().map(|file| (file.clone(), file.end())));
         let mut survivors = Vec::new();
         for file in files {
@@ -59,28 +112,48 @@ impl Copier {
             survivors.extend(file.locate(all, &self.values.0.folder)?.unwrap_or_default());
         }
         survivors.sort_by_key(|copy| copy.cell.address);
-        let bytes = survivors.iter().map(|copy| copy.cell.stored_bytes()).sum();
+        let survivor_bytes = survivors.iter().map(|copy| copy.cell.stored_bytes()).sum();
+        let bytes: u64 = files.iter().map(|file| file.state.read().bytes).sum();
+        let cost = Cost { survivor_bytes, freed_bytes: bytes.saturating_sub(survivor_bytes) };
         let first = survivors.first().map(|copy| copy.cell.address.slot);
         let begun = first.map_or(Ok(()), |slot| {
-            self.output.begin(slot, End::Partial, bytes)?;
-            self.output.limit_writes(pace.piece_bytes);
+            let shared = &self.values.0;
+            shared.folder.disk.expect_to_reread(self.values.bytes_on_disk());
+            let recycled_bytes = self.output.begin(slot, End::Partial, survivor_bytes)?;
+            shared.partial_bytes.store(recycled_bytes.max(survivor_bytes), Ordering::Relaxed);
             Ok(())
         });
-        let survivors = survivors.into();
-        self.running =
-            begun.is_ok().then_some(Compaction { sources, survivors, copied: None, pace });
-        self.unless_full(begun)
+        self.running = begun.is_ok().then(|| Compaction {
+            sources,
+            survivors: survivors.into(),
+            copied: None,
+            copied_bytes: 0,
+            cost,
+            ration: None,
+        });
+        self.conclude(begun).map(|()| cost)
     }
 
-    fn unless_full(&mut self, result: Result<()>) -> Result<()> {
+    pub(crate) fn set_pace(&mut self, pace: Pace) {
+        self.pace = pace;
+        let withheld_bytes = self.running.as_mut().map_or(0, |it| it.withheld_bytes(pace));
+        self.values.0.withheld_bytes.store(withheld_bytes, Ordering::Relaxed);
+    }
+
+    fn conclude(&mut self, result: Result<()>) -> Result<()> {
+        self.set_pace(self.pace);
+        if self.running.is_none() {
+            self.values.0.partial_bytes.store(0, Ordering::Relaxed);
+        }
         let Err(Error::Full) = result else { return result };
         self.found_disk_full = true;
         self.output.abandon()
     }
 
     fn go_on(&mut self, mut compaction: Compaction) -> Result<()> {
-        let mut buffers_left = compaction.pace.buffers_per_step as f64;
-        while buffers_left > 0.0 && !compaction.survivors.is_empty() {
+        let mut buffers_left = self.pace.buffers_per_step as f64;
+        while buffers_left > 0.0 && compaction.may_copy(self.pace) {
+            self.output.limit_writes(self.pace.piece_bytes);
             buffers_left -= self.copy_some(&mut compaction)?;
         }
         if compaction.survivors.is_empty() {
@@ -90,10 +163,9 @@ impl Copier {
         Ok(())
     }
 
-    /// Copies the survivors that one read reaches. The dead between them cost less than asking a
-    /// busy disk again. Returns what part of a buffer that was.
+    /// Copies the survivors that one read reaches. Returns what part of a buffer that was.
     fn copy_some(&mut self, compaction: &mut Compaction) -> Result<f64> {
-        let Compaction { survivors, copied, pace, .. } = compaction;
+        let (Compaction { survivors, copied, copied_bytes, .. }, pace) = (compaction, self.pace);
         let (disk, file_bytes) = (&self.values.0.folder.disk, self.values.0.options.file_bytes);
         let buffer = match &mut self.buffer {
             Some(buffer) => buffer,
@@ -104,14 +176,21 @@ impl Copier {
         let step_bytes = (buffer.len() as u64).min(file_bytes / 2);
         let wanted_bytes = (pace.piece_bytes as u64).max(survivors[0].cell.frame().end - start);
         let limit = start + wanted_bytes.min(step_bytes);
-        let is_reached =
-            |it: &&Located| Arc::ptr_eq(&it.source, &source) && it.cell.frame().end <= limit;
-        let count = survivors.iter().take_while(is_reached).count();
-        let end = count.checked_sub(1).map_or(start, |last| survivors[last].cell.frame().end);
+        let (mut count, mut end) = (0, start);
+        while let Some(next) = survivors.get(count)
+            && Arc::ptr_eq(&next.source, &source)
+            && next.cell.frame().end <= limit
+            && next.cell.frame().start <= end + pace.piece_bytes as u64 / SKIPPED_DIVISOR
+        {
+            (count, end) = (count + 1, next.cell.frame().end);
+        }
         let blocks = &mut buffer[..(end.next_multiple_of(block_bytes) - start) as usize];
-        let length = source.handle.read_once(start, blocks).unwrap_or(0);
+        let read =
+            if source.file.state.read().is_cached { File::read_into } else { File::read_once };
+        let length = read(&*source.handle, start, blocks).unwrap_or(0);
 
         for copy in survivors.drain(..count.max(1)) {
+            *copied_bytes += copy.cell.stored_bytes();
             let frame = blocks[..length].get((copy.cell.frame().start - start) as usize..);
             // It may be larger than the buffer, or lie beside a bad sector.
             let alone;

@@ -34,6 +34,10 @@ pub(crate) struct State {
     pub live_bytes: u64,
     /// The values that have died in it. The rest of what does not live is padding.
     pub dead_bytes: u64,
+    /// Whether it was written through the cache, and is likely to be there still.
+    pub is_cached: bool,
+    /// While it is open: how long it was when it was recycled.
+    pub recycled_bytes: u64,
     table: Table,
     /// A bit for each cell that is released, damaged, or has a newer copy.
     dead: Vec<u64>,
@@ -71,6 +75,8 @@ impl ValueFile {
             bytes,
             live_bytes: bytes,
             dead_bytes: 0,
+            is_cached: false,
+            recycled_bytes: 0,
             table,
             dead: Vec::new(),
         };

@@ -253,7 +253,7 @@ fn encode_block(cells: &[Cell]) -> Vec<u8> {
     bytes
 }
 
-fn table_bytes(cells: usize) -> u64 {
+pub fn table_bytes(cells: usize) -> u64 {
     (cells * CELL_BYTES + cells.div_ceil(BLOCK_CELLS) * MAC_BYTES) as u64
 }
 

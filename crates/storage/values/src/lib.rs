@@ -35,11 +35,13 @@
 mod appender;
 mod carve;
 mod catalog;
+mod choice;
 mod compactor;
 mod conversion;
 mod copier;
 mod file;
 mod format;
+mod load;
 mod name;
 mod reader;
 

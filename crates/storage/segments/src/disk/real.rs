@@ -1,7 +1,7 @@
 //! [`RealDisk`] is a folder of the operating system's.
 //!
 //! Writes bypass the page cache where the file system allows it (see `journal/direct-io.md`).
-//! Reads go through it.
+//! Reads go through it, and so do writes to recycled files that will soon be read back.
 
 use std::fs::{self, TryLockError};
 use std::io::{self, ErrorKind};
@@ -10,6 +10,7 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
@@ -19,7 +20,7 @@ use rustix::fs::{Advice, FallocateFlags, Mode, OFlags};
 use super::huge_page::HugePage;
 use super::side_thread::SideThread;
 use super::spares::{Spares, is_spare};
-use super::{Disk, File, Job, WriteBuffer};
+use super::{Disk, File, Job, WriteBuffer, page_cache};
 use crate::frame::Blocks;
 use crate::{Account, without_salt};
 
@@ -40,6 +41,7 @@ pub struct RealDisk {
     /// `None` if the disk is read-only.
     jobs: Option<SideThread>,
     probe_file: OnceLock<RealFile>,
+    caches_recycled_files: AtomicBool,
 }
 
 struct RealFile {
@@ -77,12 +79,39 @@ impl RealDisk {
             account: Account::default(),
             jobs: None,
             probe_file: OnceLock::new(),
+            caches_recycled_files: false.into(),
         })
     }
 
     /// From now on it counts free inodes as the node of `account` does, and draws on those it holds.
     pub fn with_account(self, account: Account) -> Self {
         Self { account, ..self }
+    }
+
+    fn open_file_to_write(&self, name: &str, is_cached: bool) -> io::Result<Arc<dyn File>> {
+        let path = self.path_to_change(name)?;
+        let mut options = fs::OpenOptions::new();
+        options.read(true).write(true).create(true).mode(0o600);
+        let cached = open_shared(&path, &options).or_else(|error| {
+            if error.kind() != ErrorKind::StorageFull {
+                return Err(error);
+            }
+            let (ballast, space) = (self.account.ballast(), rustix::fs::fstatvfs(&self.folder)?);
+            let has_inode = ballast.inodes.give(&path) || space.f_files == 0 || space.f_favail > 0;
+            if has_inode { ballast.spend_on(|| open_shared(&path, &options)) } else { Err(error) }
+        })?;
+        let direct = if is_cached { None } else { open_direct(&path)? };
+        let file = RealFile { cached, direct, account: self.account.clone() };
+        let length = file.length()?;
+        if length > 0 {
+            file.sync()?;
+            // After a failed sync, Linux goes on serving pages that never reached the device.
+            // Nothing in a recycled file counts, so there it does not matter.
+            if !is_cached {
+                file.uncache(0, length as usize);
+            }
+        }
+        Ok(Arc::new(file))
     }
 
     fn path_to_change(&self, name: &str) -> io::Result<PathBuf> {
@@ -138,30 +167,12 @@ impl Disk for RealDisk {
     }
 
     fn open_to_write(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        let path = self.path_to_change(name)?;
-        let mut options = fs::OpenOptions::new();
-        options.read(true).write(true).create(true).mode(0o600);
-        let cached = open_shared(&path, &options).or_else(|error| {
-            if error.kind() != ErrorKind::StorageFull {
-                return Err(error);
-            }
-            let (ballast, space) = (self.account.ballast(), rustix::fs::fstatvfs(&self.folder)?);
-            let has_inode = ballast.inodes.give(&path) || space.f_files == 0 || space.f_favail > 0;
-            if has_inode { ballast.spend_on(|| open_shared(&path, &options)) } else { Err(error) }
-        })?;
-        let file = RealFile { cached, direct: open_direct(&path)?, account: self.account.clone() };
-        let length = file.length()?;
-        if length > 0 {
-            file.sync()?;
-            // After a failed sync, Linux goes on serving pages that never reached the device.
-            file.uncache(0, length as usize);
-        }
-        Ok(Arc::new(file))
+        self.open_file_to_write(name, false)
     }
 
     fn create(&self, name: &str, bytes: u64) -> io::Result<Arc<dyn File>> {
-        self.spares()?.take(&self.path.join(name), bytes)?;
-        self.open_to_write(name)
+        let is_recycled = self.spares()?.take(&self.path.join(name), bytes)?;
+        self.open_file_to_write(name, is_recycled && self.caches_recycled_files.load(Relaxed))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -175,7 +186,11 @@ impl Disk for RealDisk {
     }
 
     fn retire(&self, name: &str) -> io::Result<()> {
-        self.spares()?.give(&self.path.join(name))
+        self.spares()?.give(&self.path.join(name), self.caches_recycled_files.load(Relaxed))
+    }
+
+    fn expect_to_reread(&self, bytes: u64) {
+        self.caches_recycled_files.store(page_cache::can_hold(bytes), Relaxed);
     }
 
     fn limit_retired(&self, bytes_max: u64) -> u64 {
@@ -244,6 +259,10 @@ impl File for RealFile {
         Ok(bytes)
     }
 
+    fn read_into(&self, offset: u64, to: &mut [u8]) -> io::Result<usize> {
+        self.cached.read_at(to, offset)
+    }
+
     fn read_once(&self, offset: u64, blocks: &mut [u8]) -> io::Result<usize> {
         // By its descriptor, since it may have been renamed or deleted.
         let path = format!("/proc/self/fd/{}", self.cached.as_raw_fd());
@@ -279,6 +298,15 @@ impl File for RealFile {
     fn write_cached(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
         let _timer = meters::WRITE_SECONDS.start_timer();
         self.write(blocks, || self.cached.write_all_at(blocks, offset))
+    }
+
+    fn is_cached(&self) -> bool {
+        self.direct.is_none()
+    }
+
+    fn write_back(&self, place: Range<u64>) -> io::Result<()> {
+        let _timer = meters::WRITE_SECONDS.start_timer();
+        page_cache::write_back(&self.cached, place)
     }
 
     fn extend(&self, place: Range<u64>) -> io::Result<()> {

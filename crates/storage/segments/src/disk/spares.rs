@@ -77,13 +77,15 @@ impl Spares {
         Ok(Self { queue, total_bytes: Arc::default(), sweeper: sweeper.thread().clone() })
     }
 
-    pub fn give(&self, path: &Path) -> io::Result<()> {
+    pub fn give(&self, path: &Path, stays_cached: bool) -> io::Result<()> {
         let file = descriptors::wait_for(|| File::open(path))?;
         if !has_room(&file)? {
             return fs::remove_file(path);
         }
         // Dropping a segment's cached pages takes 20 ms, which its next writer would else wait for.
-        _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
+        if !stays_cached {
+            _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
+        }
         let spare = path.with_file_name(format!("{}.{EXTENSION}", file.metadata()?.ino()));
         fs::rename(path, &spare)?;
         let (bytes, total_bytes) = (file.metadata()?.len(), self.total_bytes.clone());
@@ -110,7 +112,7 @@ impl Spares {
     }
 
     /// Moves a spare to `path`, if there is one of between half and twice `bytes`.
-    pub fn take(&self, path: &Path, bytes: u64) -> io::Result<()> {
+    pub fn take(&self, path: &Path, bytes: u64) -> io::Result<bool> {
         let mut queue = self.queue.lock();
         let is_usable = |spare: &Spare| {
             spare.until > Instant::now()
@@ -121,8 +123,8 @@ impl Spares {
         let misfit = |&index: &usize| queue[index].bytes.abs_diff(bytes) / (bytes / 16).max(1);
         let best = (0..queue.len()).filter(|&index| is_usable(&queue[index])).min_by_key(misfit);
         match best.and_then(|index| queue.remove(index)) {
-            Some(spare) => fs::rename(&spare.path, path),
-            None => Ok(()),
+            Some(spare) => fs::rename(&spare.path, path).map(|()| true),
+            None => Ok(false),
         }
     }
 }
@@ -177,7 +179,7 @@ mod tests {
         let (spares, path) = (Spares::new(folder.path()).unwrap(), folder.path().join("file"));
         for content in ["over", "far too long", "next", "then", "then", "then", "last"] {
             fs::write(&path, content).unwrap();
-            spares.give(&path).unwrap();
+            spares.give(&path, false).unwrap();
         }
         spares.take(&path, 4).unwrap();
         assert_eq!(fs::read(&path).unwrap(), b"next");
@@ -189,7 +191,7 @@ mod tests {
         let (spares, path) = (Spares::new(folder.path()).unwrap(), folder.path().join("file"));
         for content in ["over", "next", "last"] {
             fs::write(&path, content).unwrap();
-            spares.give(&path).unwrap();
+            spares.give(&path, false).unwrap();
         }
         while spares.limit(11) > 11 {}
         assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 2);

@@ -20,11 +20,19 @@ pub(crate) struct Ceiling {
     pub collected_bytes: Option<u64>,
     /// The headers below this have left the disk.
     pub trimmed: Slot,
+    /// The most that writers have had under way, since the collector last asked.
+    pub coming_bytes: u64,
 }
 
 impl Ceiling {
     pub fn new() -> Self {
-        Self { bytes: u64::MAX, collected_bytes: None, trimmed: Slot(0) }
+        Self { bytes: u64::MAX, collected_bytes: None, trimmed: Slot(0), coming_bytes: 0 }
+    }
+
+    /// The folder may hold two more files of values, which are [unfinished](values::Values::unfinished_bytes)
+    /// or wait to be recycled.
+    pub fn with_unfinished(&self, options: &Options) -> u64 {
+        self.bytes.saturating_add(2 * options.value_file_bytes)
     }
 
     /// `held_bytes` are on the disk, or on their way there, and `retired_bytes` have yet to leave it.

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use paxos::{Address, Addresses, Slot};
 
-use super::head_start::HeadStart;
 use super::inventory::Inventory;
 use super::live::{Live, Releaser};
 use super::live_file::{self, Saver};
@@ -31,7 +30,6 @@ pub(crate) struct Collector {
     may_have_file: bool,
     old_values: [values::Appender; 2],
     pub compactor: values::Compactor,
-    head_start: HeadStart,
     releaser: Releaser,
     /// The files have been told of deaths below this.
     released_to: Slot,
@@ -49,7 +47,6 @@ impl Collector {
             may_have_file: true,
             old_values: [files.appender(), files.appender()],
             compactor: shared.entries.values.compactor(),
-            head_start: HeadStart::default(),
             releaser: Releaser::default(),
             released_to: Slot(0),
             shared,
@@ -89,7 +86,8 @@ impl Collector {
         self.count(end)?;
         self.save()?;
         self.make_room()?;
-        self.keep_ahead();
+        let coming_bytes = std::mem::take(&mut self.shared.ceiling.lock().coming_bytes);
+        self.compactor.note_room(self.shared.bytes_to_bound().saturating_sub(coming_bytes));
         let mut absent = self.release(end)?;
         let (shared, Some(inventory)) = (&*self.shared, &mut self.inventory) else {
             return Ok(());
@@ -136,7 +134,7 @@ impl Collector {
     /// Old files are rewritten only once the values have been counted. Sealing lengthens them, so it
     /// stops well before the store would be low on space.
     pub fn tick(&mut self, elapsed: Duration) {
-        self.head_start.tick(elapsed, self.shared.state().mark.totals.dead_value_bytes);
+        self.compactor.tick(elapsed);
         if self.inventory.is_some() && self.shared.space.lock().ample_bytes > 0 {
             self.compactor
                 .allow_conversion((v8::CONVERSION_BYTES_PER_SECOND * elapsed.as_secs_f64()) as u64);
@@ -205,12 +203,6 @@ impl Collector {
             self.compactor.release(Address::all_of(Slot(0)..end), &[])?;
         }
         Ok(())
-    }
-
-    fn keep_ahead(&mut self) {
-        let allowed = self.shared.state().mark.totals.garbage_bytes_max;
-        let room_bytes = self.shared.bytes_to_bound();
-        self.compactor.ask_for_room(self.head_start.shortfall_bytes(room_bytes, allowed));
     }
 
     /// What every snapshot can do without, if the files are due to be told of it.

@@ -15,7 +15,6 @@ mod ceiling;
 mod census;
 mod collector;
 mod forecast;
-mod head_start;
 mod inventory;
 mod job;
 mod live;

@@ -62,6 +62,7 @@ struct Process {
     may_hide_rot: bool,
     /// A step of garbage collection has been scheduled.
     is_collecting: bool,
+    collected_at: Duration,
     /// The latest release that it has acted on: as of which slot, and under which ballot.
     released: (Slot, Ballot),
 }
@@ -131,6 +132,7 @@ impl AcceptorHost {
             is_purging,
             may_hide_rot,
             is_collecting: false,
+            collected_at: cx.now,
             released: Default::default(),
         });
         for keeper in 0..cx.scenario.machines().0 {
@@ -574,6 +576,8 @@ impl AcceptorHost {
 
     fn collect(&mut self, process: &mut Process, cx: &mut Context) -> acceptor::Result<()> {
         process.is_collecting = false;
+        let elapsed = cx.now - std::mem::replace(&mut process.collected_at, cx.now);
+        process.storage.collector().tick(elapsed);
         if process.storage.collector().step()? {
             self.collect_later(process, cx);
             if self.machine.is_compacting() {

@@ -68,9 +68,9 @@ pub trait Disk: Send + Sync {
         0
     }
 
-    /// Says that the folder holds about so many bytes, and that what is written to it will be read
-    /// once more before it goes. If they fit in memory, recycled files are [cached](File::is_cached).
-    fn expect_to_reread(&self, _bytes: u64) {}
+    /// Says whether new files will be read once more before they go, and then how large the folder
+    /// is. If it fits in memory, they are [cached](File::is_cached).
+    fn expect_to_reread(&self, _folder_bytes: Option<u64>) {}
 
     fn sync_names(&self) -> io::Result<()>;
 

@@ -172,22 +172,18 @@ fn a_log_that_starts_over_does_not_inherit_entries_from_a_file_of_the_same_seria
 }
 
 #[test]
-fn only_a_recycled_file_of_a_folder_that_fits_in_memory_is_written_through_the_cache() {
+fn only_files_that_will_be_reread_and_fit_in_memory_are_written_through_the_cache() {
     let folder = tempfile::tempdir().unwrap();
     let disk = RealDisk::open(folder.path()).unwrap();
-    let is_cached = |folder_bytes| {
-        disk.expect_to_reread(folder_bytes);
-        let file = disk.create("file", 8192).unwrap();
-        let (is_recycled, is_cached) = (file.length().unwrap() > 0, file.is_cached());
-        file.write_at(0, &[7; 8192]).and_then(|()| file.write_back(0..8192)).unwrap();
-        drop(file);
-        disk.retire("file").unwrap();
-        (is_recycled, is_cached)
-    };
     // A file system may have no direct writes at all.
     let lacks_direct = disk.open_to_write("other").unwrap().is_cached();
-    for (folder_bytes, fits) in [(1, true), (1, true), (u64::MAX, false), (1, true)] {
-        let (is_recycled, is_cached) = is_cached(folder_bytes);
-        assert_eq!(is_cached, is_recycled && fits || lacks_direct);
+    for (fill, folder_bytes) in (1..).zip([Some(1), Some(u64::MAX), Some(1), None, Some(1)]) {
+        disk.expect_to_reread(folder_bytes);
+        let file = disk.create("file", 8192).unwrap();
+        assert_eq!(file.is_cached(), folder_bytes == Some(1) || lacks_direct);
+        file.write_at(0, &[fill; 8192]).and_then(|()| file.write_back(0..8192)).unwrap();
+        assert_eq!(file.read_at(0, 8192).unwrap(), [fill; 8192]);
+        drop(file);
+        disk.retire("file").unwrap();
     }
 }

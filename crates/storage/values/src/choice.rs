@@ -13,8 +13,9 @@ const SOURCE_FILES_MAX: u64 = 4;
 /// A file counts for this part of a full one besides its bytes, so that small ones get merged.
 const FILE_COST_DIVISOR: u64 = 128;
 
-/// A compaction counts for this part of a full file besides what it copies.
-const COMPACTION_COST_DIVISOR: u64 = 16;
+/// A compaction counts for this part of a full file besides what it copies. With a sixteenth it
+/// copied 3% less, but a third of that into files too small to be recycled.
+const COMPACTION_COST_DIVISOR: u64 = 4;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Size {

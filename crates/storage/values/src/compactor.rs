@@ -284,6 +284,7 @@ impl Compactor {
         let mut chosen = self.choose(&sizes, need)?;
         // Writers must not wait for garbage that no compaction would free.
         self.set_ceiling(if chosen.is_some() { self.garbage_bytes } else { 0 });
+        self.advise_disk(chosen.is_some() && need >= Need::Due);
         let mut earned_bytes = 0.0;
         if let Some(conversion) = &mut self.conversion
             && conversion.takes_turn(chosen.is_some())
@@ -321,6 +322,16 @@ impl Compactor {
             copied_per_dead: if self.garbage_bytes_max == 0 { COPIED_PER_DEAD_WHEN_LOW } else { 0 },
         };
         Ok(choice::best(sizes, &limits))
+    }
+
+    /// Under a lasting load of overwrites, each new file is compacted within one turn of the folder.
+    fn advise_disk(&self, is_due: bool) {
+        let disk = &self.values.0.folder.disk;
+        if is_due {
+            disk.expect_to_reread(Some(self.values.bytes_on_disk()));
+        } else if self.garbage_bytes < self.garbage_bytes_max / 3 {
+            disk.expect_to_reread(None);
+        }
     }
 
     fn rest(&mut self, met_need: Need) {

@@ -118,7 +118,6 @@ impl Copier {
         let first = survivors.first().map(|copy| copy.cell.address.slot);
         let begun = first.map_or(Ok(()), |slot| {
             let shared = &self.values.0;
-            shared.folder.disk.expect_to_reread(self.values.bytes_on_disk());
             let recycled_bytes = self.output.begin(slot, End::Partial, survivor_bytes)?;
             shared.partial_bytes.store(recycled_bytes.max(survivor_bytes), Ordering::Relaxed);
             Ok(())

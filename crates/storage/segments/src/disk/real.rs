@@ -1,7 +1,7 @@
 //! [`RealDisk`] is a folder of the operating system's.
 //!
 //! Writes bypass the page cache where the file system allows it (see `journal/direct-io.md`).
-//! Reads go through it, and so do writes to recycled files that will soon be read back.
+//! Reads go through it, and so do writes that will soon be read back.
 
 use std::fs::{self, TryLockError};
 use std::io::{self, ErrorKind};
@@ -41,7 +41,7 @@ pub struct RealDisk {
     /// `None` if the disk is read-only.
     jobs: Option<SideThread>,
     probe_file: OnceLock<RealFile>,
-    caches_recycled_files: AtomicBool,
+    caches_new_files: AtomicBool,
 }
 
 struct RealFile {
@@ -79,7 +79,7 @@ impl RealDisk {
             account: Account::default(),
             jobs: None,
             probe_file: OnceLock::new(),
-            caches_recycled_files: false.into(),
+            caches_new_files: false.into(),
         })
     }
 
@@ -171,8 +171,8 @@ impl Disk for RealDisk {
     }
 
     fn create(&self, name: &str, bytes: u64) -> io::Result<Arc<dyn File>> {
-        let is_recycled = self.spares()?.take(&self.path.join(name), bytes)?;
-        self.open_file_to_write(name, is_recycled && self.caches_recycled_files.load(Relaxed))
+        self.spares()?.take(&self.path.join(name), bytes)?;
+        self.open_file_to_write(name, self.caches_new_files.load(Relaxed))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -186,11 +186,11 @@ impl Disk for RealDisk {
     }
 
     fn retire(&self, name: &str) -> io::Result<()> {
-        self.spares()?.give(&self.path.join(name), self.caches_recycled_files.load(Relaxed))
+        self.spares()?.give(&self.path.join(name), self.caches_new_files.load(Relaxed))
     }
 
-    fn expect_to_reread(&self, bytes: u64) {
-        self.caches_recycled_files.store(page_cache::can_hold(bytes), Relaxed);
+    fn expect_to_reread(&self, folder_bytes: Option<u64>) {
+        self.caches_new_files.store(folder_bytes.is_some_and(page_cache::can_hold), Relaxed);
     }
 
     fn limit_retired(&self, bytes_max: u64) -> u64 {

@@ -112,7 +112,7 @@ impl Spares {
     }
 
     /// Moves a spare to `path`, if there is one of between half and twice `bytes`.
-    pub fn take(&self, path: &Path, bytes: u64) -> io::Result<bool> {
+    pub fn take(&self, path: &Path, bytes: u64) -> io::Result<()> {
         let mut queue = self.queue.lock();
         let is_usable = |spare: &Spare| {
             spare.until > Instant::now()
@@ -123,8 +123,8 @@ impl Spares {
         let misfit = |&index: &usize| queue[index].bytes.abs_diff(bytes) / (bytes / 16).max(1);
         let best = (0..queue.len()).filter(|&index| is_usable(&queue[index])).min_by_key(misfit);
         match best.and_then(|index| queue.remove(index)) {
-            Some(spare) => fs::rename(&spare.path, path).map(|()| true),
-            None => Ok(false),
+            Some(spare) => fs::rename(&spare.path, path),
+            None => Ok(()),
         }
     }
 }

@@ -301,7 +301,8 @@ impl Compactor {
         };
         let copier = self.copier.as_mut().expect("it is not lent");
         let cost = copier.begin(&files[chosen])?;
-        (self.plan, self.has_news) = (Plan { cost, due_from: None, earned_bytes }, true);
+        let due_from = (need >= Need::Due).then(|| self.written_bytes());
+        (self.plan, self.has_news) = (Plan { cost, due_from, earned_bytes }, true);
         Ok(())
     }
 

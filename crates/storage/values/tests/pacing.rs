@@ -148,6 +148,7 @@ fn a_trough_that_lasts_copies_at_most_four_bytes_for_each_written() {
 #[test]
 fn writers_that_outrun_the_compactor_are_slowed_and_not_stopped() {
     let mut rig = Rig::full(Arc::new(MemoryDisk::new()));
+    rig.run(0, 1000);
     (0..200).for_each(|_| rig.write(PEAK));
     rig.release();
     rig.compactor.allow_garbage(1);

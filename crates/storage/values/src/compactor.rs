@@ -206,11 +206,7 @@ impl Compactor {
     /// The compaction that has begun, for another thread to go on with while it
     /// [has work](Copier::has_work). No other begins until it is back.
     pub fn lend_copier(&mut self) -> Option<Copier> {
-        if self.is_running() && self.need() >= Need::Due {
-            self.plan.due_from = self.plan.due_from.or(Some(self.written_bytes()));
-        }
-        let pace = self.pace();
-        self.copier.as_mut()?.set_pace(pace);
+        self.renew_pace();
         self.copier.take_if(|it| it.has_work())
     }
 
@@ -301,9 +297,17 @@ impl Compactor {
         };
         let copier = self.copier.as_mut().expect("it is not lent");
         let cost = copier.begin(&files[chosen])?;
-        let due_from = (need >= Need::Due).then(|| self.written_bytes());
-        (self.plan, self.has_news) = (Plan { cost, due_from, earned_bytes }, true);
+        (self.plan, self.has_news) = (Plan { cost, due_from: None, earned_bytes }, true);
+        self.renew_pace();
         Ok(())
+    }
+
+    fn renew_pace(&mut self) {
+        if self.is_running() && self.need() >= Need::Due {
+            self.plan.due_from = self.plan.due_from.or(Some(self.written_bytes()));
+        }
+        let pace = self.pace();
+        self.copier.iter_mut().for_each(|it| it.set_pace(pace));
     }
 
     fn choose(&self, sizes: &[Size], need: Need) -> Result<Option<Range<usize>>> {

@@ -153,7 +153,7 @@ fn writers_that_outrun_the_compactor_are_slowed_and_not_stopped() {
     rig.release();
     rig.compactor.allow_garbage(1);
     let mut batches = Vec::new();
-    for _ in 0..30 {
+    for _ in 0..200 {
         rig.step();
         let before = rig.end;
         while !rig.values.must_wait_for_compaction() {
@@ -162,7 +162,7 @@ fn writers_that_outrun_the_compactor_are_slowed_and_not_stopped() {
         }
         batches.push(rig.end - before);
     }
-    assert!(batches.iter().filter(|&&writes| writes > 0).count() > 15, "{batches:?}");
+    assert!(batches.iter().filter(|&&writes| writes > 0).count() > 100, "{batches:?}");
 }
 
 #[test]

@@ -15,17 +15,18 @@ use tonic::{Code, Status};
 
 use crate::answer::Answer;
 use crate::cork::Progress;
-use crate::grpc::{self, Incoming, Responder, decode};
+use crate::grpc::{self, Incoming, MESSAGE_BYTES_MAX, Responder, decode};
 use crate::inflow::Inflow;
 use crate::keepalive::Keepalive;
 use crate::metadata::{Metadata, Terms};
 use crate::metering;
 use crate::not_grpc::{self, Fault};
 use crate::quota::{CALL_WINDOW_BYTES, ConnectionQuota, client_id};
+use crate::readers::off_thread;
 use crate::receipt::Receipts;
 use crate::rights::{Caller, Need};
 use crate::tables::Tables;
-use crate::{Api, errors, operations, turns, watch};
+use crate::{Api, errors, gateway, gzip, operations, turns, watch};
 
 /// Room for a large token. As HTTP/2 counts them, with 32 bytes for each field.
 const METADATA_BYTES_MAX: usize = 32 << 10;
@@ -39,7 +40,7 @@ const ABANDONED_TIME: Duration = Duration::from_millis(500);
 
 pub struct Connection {
     pub api: Arc<Api>,
-    place: Place,
+    pub place: Place,
     pub caller: Caller,
     pub quota: ConnectionQuota,
     pub tables: Arc<Tables>,
@@ -50,6 +51,8 @@ pub struct Connection {
     first_call_at: OnceLock<Instant>,
     pub sending: Progress,
     receiving: Progress,
+    /// Opened by the first call in JSON.
+    pub gateway: tokio::sync::OnceCell<Arc<gateway::Gateway>>,
 }
 
 type Decoder = fn(Bytes) -> Result<records::Request, Status>;
@@ -63,7 +66,10 @@ enum Question {
     MemberList,
     Alarm,
     Status,
+    MoveLeader,
     Load,
+    Erase,
+    Erasures,
 }
 
 impl Connection {
@@ -89,6 +95,7 @@ impl Connection {
             first_call_at: OnceLock::new(),
             sending,
             receiving,
+            gateway: Default::default(),
         })
     }
 
@@ -113,6 +120,9 @@ impl Connection {
     }
 
     pub async fn serve_call(self: Arc<Self>, call: http::Request<RecvStream>, mut to: Responder) {
+        if gateway::serves(&call) {
+            return gateway::http2::serve(self, call, to).await;
+        }
         let _entry = self.tables.entry();
         let is_watch = call.uri().path() == "/etcdserverpb.Watch/Watch";
         let reads_status = Fault::reads_status(&call);
@@ -179,11 +189,21 @@ impl Connection {
         let method = Method::at(call.uri().path())?;
         let is_txn = call.uri().path().ends_with("/Txn");
         let metadata = Metadata::of(call.headers());
-        let (message, _memory) = self.receive(call.into_body()).await?;
-        let count = if is_txn { operations::count(&message) } else { 0 };
+        let more_bytes = if is_txn { api.txn_limits().bytes } else { 0 };
+        let bytes_max = MESSAGE_BYTES_MAX + more_bytes.saturating_sub(records::WRITE_BYTES_MAX);
+        let (message, _memory) = self.receive(call.into_body(), bytes_max).await?;
+        let is_long = message.len() > MESSAGE_BYTES_MAX;
+        let count = match is_long.then(|| message.clone()) {
+            Some(txn) => Box::pin(off_thread(move || operations::count(&txn))).await,
+            None if is_txn => operations::count(&message),
+            None => 0,
+        };
+        if count > operations::COUNT_MAX {
+            return Err(errors::rejected(records::Rejection::TooManyOperations));
+        }
         let operations = quota.operations(count).await?;
         match method {
-            Method::Kv(decode) if operations.is_some() => {
+            Method::Kv(decode) if is_long || operations.is_some() => {
                 let (connection, mut moved) = (self.clone(), meter.take());
                 let call = async move {
                     let _operations = operations;
@@ -200,7 +220,11 @@ impl Connection {
     }
 
     /// A call's one message, and the room that it takes.
-    pub async fn receive(&self, body: RecvStream) -> Result<(Bytes, impl Sized), Status> {
+    pub async fn receive(
+        &self,
+        body: RecvStream,
+        bytes_max: usize,
+    ) -> Result<(Bytes, impl Sized), Status> {
         let Self { api, caller, quota, .. } = self;
         let mut stream = Inflow::new(body);
         // Before a revoked client can take up memory.
@@ -209,10 +233,22 @@ impl Connection {
             stream.gather_during(api.gate.check(caller, Need::Admission)).await?;
         }
         let arrival = std::pin::pin!(async {
-            let mut incoming = Incoming::begin(stream, &self.receiving).await?;
+            let mut incoming = Incoming::begin(stream, bytes_max, &self.receiving).await?;
             let memory = quota.memory(incoming.length(), incoming.held_bytes_max());
             let memory = incoming.stream.gather_during(memory).await?;
-            Ok((incoming.finish(&self.receiving).await?, memory))
+            let is_compressed = incoming.is_compressed;
+            let message = incoming.finish(&self.receiving).await?;
+            if !is_compressed {
+                return Ok((message, memory));
+            }
+            drop(memory);
+            Box::pin(async {
+                let length = gzip::inflated_length(&message, bytes_max)?;
+                let memory = quota.memory(length.max(message.len()), message.len()).await?;
+                let inflating = async move { gzip::inflate(&message, length) };
+                Ok((api.large_calls.clone().run(inflating).await?, memory))
+            })
+            .await
         });
         api.closing.unless_late(arrival, || false).await
     }
@@ -234,7 +270,7 @@ impl Connection {
         // Kept as it came: decoded, a nested transaction is thirty times the size.
         let read = is_read.then_some(message);
         let terms = Terms { deadline: metadata.deadline, id: id.as_ref(), shard: metadata.shard };
-        let answer = api.kv(request, permit, quota, terms, meter).await;
+        let mut answer = api.kv(request, permit, quota, terms, meter).await;
         let Some(read) = read else {
             // With an id, a library may send it again as often as it likes.
             return if id.is_some() {
@@ -243,6 +279,10 @@ impl Connection {
                 answer.map_err(|it| metadata.library.error_of_write(it))
             };
         };
+        while answer.as_ref().is_err_and(errors::is_deleting) {
+            api.pause_for_deletion().await?;
+            answer = Box::pin(api.kv(decode(read.clone())?, permit, quota, terms, meter)).await;
+        }
         if api.gate.is_outdated(permit) {
             api.gate.check_again(caller, Need::Request(&decode(read)?))?;
         }
@@ -261,7 +301,27 @@ impl Connection {
                 let alarms = api.alarm(decode(message)?, quota).await;
                 api.gate.check_again(caller, Need::Admission).and(alarms)
             }
-            Question::Load => api.load(decode(message)?, caller, quota).await,
+            Question::Load => {
+                let request: etcd_proto::LoadRequest = decode(message)?;
+                api.administer(request.shard, caller, quota).await?.load(request).await
+            }
+            Question::Erase => {
+                let request: etcd_proto::EraseRequest = decode(message)?;
+                let shard = api.administer(request.shard, caller, quota).await?;
+                shard.execute(|to| records::erase_command(&request, to)).await
+            }
+            Question::Erasures => {
+                let request: etcd_proto::ErasuresRequest = decode(message)?;
+                api.administer(request.shard, caller, quota)
+                    .await?
+                    .list_erasures(request.from)
+                    .await
+            }
+            Question::MoveLeader => {
+                api.host.confirm_rights().await.map_err(errors::refused)?;
+                api.gate.check_again(caller, Need::Administration)?;
+                api.move_leader(decode(message)?).await
+            }
             Question::Status => {
                 api.gate.check(caller, Need::Administration).await?;
                 let status = api.status(quota).await;
@@ -284,7 +344,7 @@ fn check_metadata(call: &http::Request<RecvStream>) -> Result<(), Status> {
 }
 
 /// As HTTP/2 counts them.
-fn header_bytes(call: &http::Request<RecvStream>) -> usize {
+pub fn header_bytes(call: &http::Request<RecvStream>) -> usize {
     let fields = call.headers().iter().map(|(name, value)| name.as_str().len() + value.len() + 32);
     let (path, host) = (call.uri().path_and_query(), call.uri().authority());
     fields.sum::<usize>()
@@ -303,6 +363,9 @@ impl Method {
             "Cluster/MemberList" => Self::Cluster(Question::MemberList),
             "Maintenance/Alarm" => Self::Cluster(Question::Alarm),
             "Maintenance/Status" => Self::Cluster(Question::Status),
+            "Eraser/Erase" => Self::Cluster(Question::Erase),
+            "Eraser/List" => Self::Cluster(Question::Erasures),
+            "Maintenance/MoveLeader" => Self::Cluster(Question::MoveLeader),
             "Loader/Load" => Self::Cluster(Question::Load),
             _ => return Err(errors::unsupported(path)),
         })

@@ -46,6 +46,10 @@ pub fn is_unknown_outcome(status: &Status) -> bool {
     status.message() == TIMED_OUT
 }
 
+pub fn is_deleting(status: &Status) -> bool {
+    status.message() == Rejection::Deleting.to_string()
+}
+
 pub fn permission_denied() -> Status {
     Status::permission_denied("etcdserver: permission denied")
 }
@@ -61,7 +65,7 @@ pub fn rejected(rejection: Rejection) -> Status {
             Code::ResourceExhausted
         }
         AnswerGone { .. } => Code::AlreadyExists,
-        Loading => Code::Unavailable,
+        Loading | Deleting => Code::Unavailable,
         IdTooOld | NotEmpty | LoadTakenOver | LoadOutOfOrder => Code::FailedPrecondition,
         LeaseNotFound => Code::NotFound,
         Malformed => Code::Internal,
@@ -93,8 +97,24 @@ pub fn wanted(status: &Status) -> Option<store::Wanted> {
 }
 
 pub fn unsupported(what: &str) -> Status {
-    Status::unimplemented(format!(
-        "blindlog does not support {what:.200}; it supports KV (Range, RangeStream, Put, DeleteRange, \
-         Txn, Compact), Watch, Status, MemberList and listing alarms"
-    ))
+    let (service, method) =
+        what.trim_start_matches("/etcdserverpb.").split_once('/').unwrap_or_default();
+    let advice = match (service, method) {
+        ("Auth", _) => {
+            "rights go with certificates: see [[client]] in cluster.toml, and `blindlog cert`"
+        }
+        ("Cluster", _) => "use `blindlog replace`, `blindlog apply` or `blindlog rebalance`",
+        ("Maintenance", "Snapshot") => "use `blindlog backup`",
+        ("Maintenance", "Defragment") => {
+            "nodes free their space by themselves, as `blindlog status` shows"
+        }
+        ("Maintenance", "Hash" | "HashKV") => {
+            "nodes check their disks by themselves, and `blindlog status` shows any damage"
+        }
+        ("Maintenance", "Downgrade") => {
+            "a node can go back to the earlier release until `blindlog upgrade`"
+        }
+        _ => "its manual lists what it does in etcd-compatibility.md",
+    };
+    Status::unimplemented(format!("blindlog does not support {what:.200}; {advice}"))
 }

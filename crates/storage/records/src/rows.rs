@@ -4,6 +4,8 @@
 //! |-------------|--------------|-----------|
 //! | `b` + partition |          |           |
 //! | `c`         | [`Counters`] |           |
+//! | `e`, and more | [erasures](crate::erasure) | |
+//! | `d`         | [a large delete](crate::deletion) that is under way | |
 //! | `i`, and more | [request ids](crate::ids) | |
 //! | `k` + key   | [`Latest`]   |           |
 //! | `l`         | the state of [a load](crate::load) | |
@@ -22,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use store::{Error, Footprint, Head, Payload, Row, Transaction, View};
 
-use crate::{Failure, Rejection};
+use crate::{Failure, Rejection, erasure};
 
 /// Keys live in the index, which cannot hold long ones.
 pub const KEY_BYTES_MAX: usize = 32 << 10;
@@ -51,9 +53,12 @@ pub struct Counters {
     pub swept: Stamp,
     /// What sweeping to the end would free.
     pub history_bytes: u64,
-    /// Whether [a load](crate::load) keeps clients out. If so, the row has one more byte.
+    /// Whether [a load](crate::load) keeps clients out.
     #[serde(skip)]
     pub is_loading: bool,
+    /// Whether [a large delete](crate::deletion) is under way.
+    #[serde(skip)]
+    pub is_deleting: bool,
 }
 
 /// Names a version: its revision, and its place among that revision's changes.
@@ -119,9 +124,14 @@ pub enum Write<'a> {
     /// In its place, if a load is under way after the batch. Its versions come in any order.
     Loading,
     /// It may be an old one, which cleaning has moved.
-    Version { stamp: Stamp, key: &'a [u8], effect: Effect },
+    Version {
+        stamp: Stamp,
+        key: &'a [u8],
+        effect: Effect,
+    },
     /// The last trace of a deleted key is gone.
     Forgotten(&'a [u8]),
+    Erasure(Box<erasure::News>),
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -139,6 +149,9 @@ impl<'a> Write<'a> {
     pub fn of((row_key, head): Head<'a>) -> Option<Self> {
         match (row_key.split_first()?, head) {
             ((&LATEST, key), None) => Some(Self::Forgotten(key)),
+            ((&erasure::ERASE, _), _) => {
+                Some(Self::Erasure(erasure::News::of((row_key, head))?.into()))
+            }
             ((&VERSION, _), Some(head)) => {
                 let (key, facts, links): (_, Option<Facts>, usize) =
                     postcard::from_bytes(head).ok()?;
@@ -177,7 +190,11 @@ impl Counters {
         swept: Stamp { revision: 0, change: 0 },
         history_bytes: 0,
         is_loading: false,
+        is_deleting: false,
     };
+    /// The row ends with a byte of these flags, if any is set.
+    const LOADING: u8 = 1;
+    const DELETING: u8 = 2;
 
     /// Every answer to a client begins with this.
     pub fn for_client(view: &impl View) -> Result<Self, Failure> {
@@ -195,15 +212,18 @@ impl Counters {
 
     pub fn save(&self, tx: &mut Transaction) {
         let mut head = encode(self);
-        if self.is_loading {
-            head.push(1);
+        let flags =
+            u8::from(self.is_loading) * Self::LOADING + u8::from(self.is_deleting) * Self::DELETING;
+        if flags != 0 {
+            head.push(flags);
         }
         tx.put(COUNTERS, &head, Bytes::new());
     }
 
     pub fn from_head(head: &[u8]) -> Result<Self, Error> {
         let (counters, rest) = postcard::take_from_bytes(head).map_err(|_| inconsistent())?;
-        Ok(Self { is_loading: !rest.is_empty(), ..counters })
+        let has = |flag| rest.first().is_some_and(|flags| flags & flag != 0u8);
+        Ok(Self { is_loading: has(Self::LOADING), is_deleting: has(Self::DELETING), ..counters })
     }
 
     fn decode(row: Option<Row>) -> Result<Self, Error> {
@@ -419,6 +439,13 @@ impl Version {
         tx.remove(&stamp.row_key(), footprint);
     }
 
+    /// Deletes it, if it is there.
+    pub fn take(tx: &mut Transaction, stamp: Stamp) -> Result<Option<Self>, Error> {
+        let Some(row) = tx.get(&stamp.row_key())? else { return Ok(None) };
+        Self::delete(tx, stamp, row.footprint(&stamp.row_key()));
+        decode(&row).map(Some)
+    }
+
     /// This version's part of [`Counters::history_bytes`].
     pub fn obsoleted_bytes(&self) -> u64 {
         let tombstone = if self.facts.is_none() { 2 * (VERSION_BYTES + self.key.len()) } else { 0 };
@@ -500,7 +527,7 @@ mod tests {
             compacted: 7,
             swept: stamp,
             history_bytes: 8,
-            is_loading: false,
+            ..Counters::FIRST
         };
         let latest = Latest { facts, writes: 9, trail: trail.clone(), ..Latest::default() };
         let (key, replaced) = (Bytes::from("a"), Footprint::default());

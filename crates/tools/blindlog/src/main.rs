@@ -13,8 +13,8 @@ use std::process::ExitCode;
 use clap::{CommandFactory, Parser};
 
 use crate::commands::{
-    apply, backup, cert, declare_lost, dev, disk_key, fetch, import, init, inspect, plan,
-    rebalance, recover, redeal, replace, restore, serve, site_key, status,
+    apply, backup, cert, declare_lost, dev, disk_key, erase, fetch, import, init, inspect, plan,
+    rebalance, recover, redeal, replace, restore, serve, site_key, status, upgrade,
 };
 use crate::process::logging::Log;
 use crate::process::{allow_many_open_files, run_on};
@@ -40,6 +40,8 @@ enum Command {
     Apply(apply::Args),
     /// Bring a copy of cluster.toml up to the committed version
     Fetch(fetch::Args),
+    /// Put this release's protocol in force, once the nodes run it. Until then they can go back
+    Upgrade(upgrade::Args),
     /// Issue, renew and revoke the certificates of nodes and clients
     #[command(subcommand)]
     Cert(cert::Command),
@@ -61,6 +63,8 @@ enum Command {
     Backup(backup::Args),
     /// Fill an empty cluster from a backup, or bring back one prefix in a running one, as of any time
     Restore(restore::Args),
+    /// Remove the records under a prefix and their history for good, and see them leave every disk
+    Erase(erase::Args),
     /// Salvage a lost cluster's records into a new one, from three or more acceptors' folders
     Recover(recover::Args),
     /// Fill an empty cluster from a running etcd or an earlier blindlog, with its revisions
@@ -75,7 +79,8 @@ enum Command {
 
 fn version() -> &'static str {
     let (release, earlier) = (env!("CARGO_PKG_VERSION"), stamp::EARLIER_FORMATS.join(", "));
-    let (data, protocol) = (stamp::DATA_FORMAT, net::PROTOCOL_VERSION);
+    let protocol = Vec::from_iter(config::PROTOCOLS.map(|it| it.to_string())).join(" or ");
+    let data = stamp::DATA_FORMAT;
     format!("{release} (data format {data}, also opens {earlier}; protocol {protocol})").leak()
 }
 
@@ -105,11 +110,13 @@ fn main() -> ExitCode {
         Command::DeclareLost(args) => run_on(1, declare_lost::run(args)),
         Command::Backup(args) => run_on(8, backup::run(args)),
         Command::Restore(args) => run_on(8, restore::run(args)),
+        Command::Erase(args) => run_on(1, erase::run(args)),
         Command::Recover(args) => recover::run(args),
         Command::Import(args) => run_on(4, import::run(args)),
         Command::Completions { shell } => print_completions(shell),
         Command::Apply(args) => run_on(1, apply::run(args)),
         Command::Fetch(args) => run_on(1, fetch::run(args)),
+        Command::Upgrade(args) => run_on(1, upgrade::run(args)),
         Command::Rebalance(args) => run_on(1, rebalance::run(args)),
         Command::Redeal(args) => run_on(1, redeal::run(args)),
         Command::SiteKey(command) => run_on(1, site_key::run(command)),

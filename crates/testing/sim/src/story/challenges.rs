@@ -1,4 +1,4 @@
-//! Scripts about who is named for failing challenges. See `keeper/term/auditor.rs`.
+//! Scripts about who is named for failing challenges. See `keeper/term/challenger.rs`.
 
 use std::ops::Range;
 use std::time::Duration;

@@ -121,6 +121,11 @@ pub trait File: Send + Sync {
         read_and_uncache(self, offset, blocks)
     }
 
+    /// Like [`File::read_at`], but it sees what the device holds, and adds nothing to any cache.
+    fn read_from_device(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        read_uncached(self, offset, length)
+    }
+
     /// Begins to fetch these bytes, without waiting for them. Nothing else is read ahead.
     fn announce(&self, _offset: u64, _length: usize) {}
 
@@ -154,6 +159,13 @@ pub trait File: Send + Sync {
     fn shorten(&self, length: u64) -> io::Result<()>;
 
     fn sync(&self) -> io::Result<()>;
+}
+
+fn read_uncached(file: &(impl File + ?Sized), at: u64, length: usize) -> io::Result<Vec<u8>> {
+    file.uncache(at, length);
+    let bytes = file.read_at(at, length);
+    file.uncache(at, length);
+    bytes
 }
 
 fn read_and_uncache(file: &(impl File + ?Sized), at: u64, to: &mut [u8]) -> io::Result<usize> {

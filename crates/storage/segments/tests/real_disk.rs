@@ -183,6 +183,11 @@ fn only_files_that_will_be_reread_and_fit_in_memory_are_written_through_the_cach
         assert_eq!(file.is_cached(), folder_bytes == Some(1) || lacks_direct);
         file.write_at(0, &[fill; 8192]).and_then(|()| file.write_back(0..8192)).unwrap();
         assert_eq!(file.read_at(0, 8192).unwrap(), [fill; 8192]);
+        for (offset, length, found) in
+            [(0, 8192, 8192), (4090, 10, 10), (8000, 500, 192), (9000, 5, 0)]
+        {
+            assert_eq!(file.read_from_device(offset, length).unwrap(), vec![fill; found]);
+        }
         drop(file);
         disk.retire("file").unwrap();
     }

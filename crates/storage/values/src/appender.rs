@@ -143,6 +143,19 @@ impl Appender {
         self.writer.as_mut().expect("it has begun").limit_writes(bytes);
     }
 
+    /// Takes up to `step_bytes` off a recycled file that will be too long for `expected_bytes`.
+    /// Freeing many blocks at once would hold up the device.
+    pub(crate) fn cut_toward(&mut self, expected_bytes: u64, step_bytes: u64) -> Result<()> {
+        let (output, writer) =
+            self.output.as_mut().zip(self.writer.as_mut()).expect("it has begun");
+        let length = output.recycled_bytes.saturating_sub(step_bytes);
+        if length > expected_bytes.max(writer.offset().into()) {
+            writer.file().shorten(length)?;
+            output.recycled_bytes = length;
+        }
+        Ok(())
+    }
+
     pub(crate) fn put(&mut self, address: Address, pieces: &[&[u8]]) -> Result<()> {
         let (output, writer) =
             self.output.as_mut().zip(self.writer.as_mut()).expect("it has begun");

@@ -341,6 +341,7 @@ impl Compactor {
 
     fn rest(&mut self, met_need: Need) {
         (self.has_news, self.met_need) = (false, met_need);
+        self.values.0.withheld_bytes.store(0, Ordering::Relaxed);
         self.set_ceiling(0);
     }
 

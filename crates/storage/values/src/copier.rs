@@ -16,6 +16,9 @@ use crate::{Appender, Convert, Values};
 /// which take a solid-state disk about as long as being asked again.
 const SKIPPED_DIVISOR: u64 = 4;
 
+/// Freeing this much holds a device for under a millisecond.
+const CUT_STEP_BYTES: u64 = 1 << 20;
+
 pub struct Copier {
     values: Values,
     output: Appender,
@@ -135,8 +138,9 @@ impl Copier {
 
     pub(crate) fn set_pace(&mut self, pace: Pace) {
         self.pace = pace;
-        let withheld_bytes = self.running.as_mut().map_or(0, |it| it.withheld_bytes(pace));
-        self.values.0.withheld_bytes.store(withheld_bytes, Ordering::Relaxed);
+        if let Some(running) = &mut self.running {
+            self.values.0.withheld_bytes.store(running.withheld_bytes(pace), Ordering::Relaxed);
+        }
     }
 
     fn conclude(&mut self, result: Result<()>) -> Result<()> {
@@ -153,10 +157,16 @@ impl Copier {
         let mut buffers_left = self.pace.buffers_per_step as f64;
         while buffers_left > 0.0 && compaction.may_copy(self.pace) {
             self.output.limit_writes(self.pace.piece_bytes);
+            self.output.cut_toward(compaction.cost.survivor_bytes, CUT_STEP_BYTES)?;
             buffers_left -= self.copy_some(&mut compaction)?;
         }
         if compaction.survivors.is_empty() {
-            return self.replace(&compaction.sources);
+            self.replace(&compaction.sources)?;
+            // Or writers would take it all before the next compaction began.
+            let withheld_bytes =
+                compaction.ration.map_or(0, |_| compaction.cost.freed_bytes / 4 * 3);
+            self.values.0.withheld_bytes.store(withheld_bytes, Ordering::Relaxed);
+            return Ok(());
         }
         self.running = Some(compaction);
         Ok(())

@@ -286,6 +286,10 @@ pub(crate) fn read(handle: &dyn File, place: Range<u64>) -> Vec<u8> {
     handle.read_at(place.start, (place.end - place.start) as usize).unwrap_or_default()
 }
 
+pub(crate) fn read_from_device(handle: &dyn File, place: Range<u64>) -> Vec<u8> {
+    handle.read_from_device(place.start, (place.end - place.start) as usize).unwrap_or_default()
+}
+
 /// With zeros in place of what cannot be read.
 fn read_all(handle: &dyn File, length: u64) -> Vec<u8> {
     const STEP_BYTES: u64 = 256 << 10;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use paxos::Address;
-use segments::Result;
+use segments::{File, Result};
 
 use crate::Values;
 use crate::file::{self, Located};
@@ -136,7 +136,6 @@ impl Values {
         }
         let copies = self.locate(from..end)?;
         let (now, later) = copies.split_at(count_within(&copies, bytes_max));
-        uncache(now);
         let values = self.read_once(now);
         let next = later.first().map_or(end, |copy| copy.cell.address.max(from.next()));
         Ok((Page { values, end: next }, now.iter().map(|copy| copy.cell.stored_bytes()).sum()))
@@ -159,11 +158,9 @@ impl Values {
         }
     }
 
-    /// It must not push out of the cache what clients read.
+    /// From the device, and without pushing out of the cache what clients read.
     pub(crate) fn read_once(&self, copies: &[Located]) -> Vec<(Address, Bytes)> {
-        let values = self.read_copies(copies, BULK_SKIPPED_BYTES_MAX);
-        uncache(copies);
-        values
+        self.read_copies_by(file::read_from_device, copies, BULK_SKIPPED_BYTES_MAX)
     }
 
     fn locate_listed(
@@ -191,19 +188,28 @@ impl Values {
         Ok((chosen, addresses.last().map_or(Address::default(), |last| last.next())))
     }
 
-    /// The first intact copy of each address. The others that are not intact are marked.
     fn read_copies(&self, copies: &[Located], skipped_bytes_max: u64) -> Vec<(Address, Bytes)> {
+        self.read_copies_by(file::read, copies, skipped_bytes_max)
+    }
+
+    /// The first intact copy of each address. The others that are not intact are marked.
+    fn read_copies_by(
+        &self,
+        read: fn(&dyn File, Range<u64>) -> Vec<u8>,
+        copies: &[Located],
+        skipped_bytes_max: u64,
+    ) -> Vec<(Address, Bytes)> {
         let mut values = Vec::<(Address, Bytes)>::with_capacity(copies.len());
         for run in runs(copies, skipped_bytes_max) {
             let (place, source) = (place_of(run), &run[0].source);
-            let bytes = Bytes::from(file::read(&*source.handle, place.clone()));
+            let bytes = Bytes::from(read(&*source.handle, place.clone()));
             for copy @ Located { cell, .. } in run {
                 let at = ((cell.frame().start - place.start) as usize).min(bytes.len());
                 let id = source.file.id;
                 let mut payload = cell.payload(&bytes[at..], id).map(|it| bytes.slice_ref(it));
                 if payload.is_none() && run.len() > 1 {
                     // One bad sector fails the whole read.
-                    let frame = file::read(&*source.handle, cell.frame());
+                    let frame = read(&*source.handle, cell.frame());
                     payload = cell.payload(&frame, id).map(Bytes::copy_from_slice);
                 }
                 match payload {
@@ -241,13 +247,6 @@ fn runs(copies: &[Located], skipped_bytes_max: u64) -> impl Iterator<Item = &[Lo
         let skipped = b.cell.frame().start.checked_sub(a.cell.frame().end);
         Arc::ptr_eq(&a.source, &b.source) && skipped.is_some_and(|it| it <= skipped_bytes_max)
     })
-}
-
-fn uncache(copies: &[Located]) {
-    for run in copies.chunk_by(|a, b| Arc::ptr_eq(&a.source, &b.source)) {
-        let place = place_of(run);
-        run[0].source.handle.uncache(place.start, (place.end - place.start) as usize);
-    }
 }
 
 /// `run` lies in one file, in order.

@@ -237,6 +237,13 @@ impl Disk for RealDisk {
 }
 
 impl RealFile {
+    /// By its descriptor, since it may have been renamed or deleted.
+    fn direct_reader(&self) -> Option<fs::File> {
+        let path = format!("/proc/self/fd/{}", self.cached.as_raw_fd());
+        let flags = OFlags::RDONLY | OFlags::DIRECT | OFlags::CLOEXEC;
+        rustix::fs::open(path, flags, Mode::empty()).ok().map(fs::File::from)
+    }
+
     fn write(&self, blocks: &[u8], write: impl Fn() -> io::Result<()>) -> io::Result<()> {
         let is_small = blocks.len() <= BALLAST_WRITE_BYTES_MAX;
         if is_small { self.account.ballast().spend_on(write) } else { write() }
@@ -268,13 +275,24 @@ impl File for RealFile {
     }
 
     fn read_once(&self, offset: u64, blocks: &mut [u8]) -> io::Result<usize> {
-        // By its descriptor, since it may have been renamed or deleted.
-        let path = format!("/proc/self/fd/{}", self.cached.as_raw_fd());
-        let flags = OFlags::RDONLY | OFlags::DIRECT | OFlags::CLOEXEC;
-        match rustix::fs::open(path, flags, Mode::empty()) {
-            Ok(direct) => fs::File::from(direct).read_at(blocks, offset),
-            Err(_) => super::read_and_uncache(self, offset, blocks),
+        match self.direct_reader() {
+            Some(direct) => direct.read_at(blocks, offset),
+            None => super::read_and_uncache(self, offset, blocks),
         }
+    }
+
+    fn read_from_device(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let Some(direct) = self.direct_reader() else {
+            return super::read_uncached(self, offset, length);
+        };
+        let skipped = offset as usize % BLOCK_BYTES;
+        let whole_bytes = (skipped + length).next_multiple_of(BLOCK_BYTES);
+        let mut bytes = vec![0; whole_bytes + BLOCK_BYTES];
+        let start = bytes.as_ptr().align_offset(BLOCK_BYTES);
+        let found = direct.read_at(&mut bytes[start..][..whole_bytes], offset - skipped as u64)?;
+        bytes.truncate(start + found.clamp(skipped, skipped + length));
+        bytes.drain(..start + skipped);
+        Ok(bytes)
     }
 
     fn announce(&self, offset: u64, length: usize) {

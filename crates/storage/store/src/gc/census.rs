@@ -8,20 +8,25 @@
 //! meanwhile. So it moves on to newer ones, and counts again the rows that have changed behind it.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use bytes::Bytes;
-use paxos::Address;
+use paxos::{Address, Slot};
 
 use super::address_set::AddressSet;
 use crate::row::{Body, Footprint};
 use crate::totals::Totals;
 use crate::{Error, Result, Row, Snapshot, View, batch};
 
-/// So many rows are scanned for each that has changed, so that it ends however fast clients write.
-/// A round must take less time than clients took to make its changes, or the next is longer and keeps
-/// its snapshot for longer. So this is small, and a step takes many changes.
-const ROWS_PER_CHANGE: usize = 2;
-const HEADER_BYTES_AT_ONCE: usize = 4 << 20;
+/// A round must take less time than clients took to make its changes, or the next is longer. So one
+/// step takes this many times as many changes as it scans rows, and looks them up on several threads.
+const CHANGES_PER_ROW: usize = 2;
+const THREADS_MAX: usize = 8;
+const CHANGES_PER_THREAD_MIN: usize = 1024;
+const HEADER_BYTES_AT_ONCE: usize = 1 << 20;
+
+/// After a round of more steps than this, writers have outrun it, and it stays in that snapshot.
+const ROUND_STEPS_MAX: usize = 32;
 
 /// Adding to a block of the set costs the same for one address as for many, and rows come in no order
 /// of address. So addresses wait in heaps, each for stretches of so many slots, up to so many steps' worth.
@@ -39,24 +44,32 @@ pub(super) struct Census {
     pub values: AddressSet<u32>,
     heaps: Vec<Vec<(Address, u32)>>,
     died: Vec<Address>,
-    /// The snapshot before, and the keys that are still counted as they are in that.
-    changes: Option<(Snapshot, Vec<Bytes>)>,
-    /// How many rows to scan before moving on again.
-    owed_rows: usize,
+    changes: Option<Changes>,
+    /// Since it last moved on.
+    recounting_steps: usize,
+}
+
+/// What was written behind the scan between two snapshots.
+struct Changes {
+    before: Snapshot,
+    /// The slots whose headers have yet to be read.
+    unread: Range<Slot>,
+    /// These are still counted as they are in `before`.
+    keys: BTreeSet<Bytes>,
 }
 
 impl Census {
     /// `snapshot` must have all rows.
     pub fn new(snapshot: Snapshot) -> Self {
-        let (values, sum, died, changes, owed_rows) = Default::default();
+        let (values, sum, died, changes, recounting_steps) = Default::default();
         let (next_key, heaps) = (Some(Bytes::new()), vec![Vec::new(); HEAPS]);
-        Self { snapshot, next_key, sum, values, heaps, died, changes, owed_rows }
+        Self { snapshot, next_key, sum, values, heaps, died, changes, recounting_steps }
     }
 
     /// Returns true once it has seen all rows.
     pub fn step(&mut self) -> Result<bool> {
         let step_rows = self.snapshot.shared.options.census_step_rows;
-        self.recount(step_rows.div_ceil(ROWS_PER_CHANGE))?;
+        self.recount(step_rows * CHANGES_PER_ROW)?;
         if self.changes.is_some() {
             return Ok(false);
         }
@@ -80,23 +93,16 @@ impl Census {
         Ok(self.died.is_empty())
     }
 
-    /// Goes on in the present snapshot, unless it has only just moved.
-    pub fn move_on(&mut self) -> Result<()> {
-        let is_due = self.changes.is_none() && self.owed_rows == 0;
-        let Some(next_key) = self.next_key.as_ref().filter(|_| is_due) else { return Ok(()) };
-        let (present, mut keys) = (self.snapshot.renewed(), BTreeSet::new());
-        let mut slot = self.snapshot.applied();
-        while slot < present.applied() {
-            for entry in self.snapshot.headers_in(slot..present.applied(), HEADER_BYTES_AT_ONCE)? {
-                let written = batch::references(&entry)?.map(|(key, _)| key);
-                keys.extend(written.filter(|key| *key < &next_key[..]).map(Bytes::copy_from_slice));
-                slot = slot + 1;
-            }
+    /// Goes on in the present snapshot, once it has caught up with its own.
+    pub fn move_on(&mut self) {
+        let keeps_up = self.recounting_steps <= ROUND_STEPS_MAX;
+        if self.changes.is_none() && self.next_key.is_some() && keeps_up {
+            let present = self.snapshot.renewed();
+            let unread = self.snapshot.applied()..present.applied();
+            let before = std::mem::replace(&mut self.snapshot, present);
+            self.changes = Some(Changes { before, unread, keys: BTreeSet::new() });
+            self.recounting_steps = 0;
         }
-        self.owed_rows = keys.len() * ROWS_PER_CHANGE;
-        let before = std::mem::replace(&mut self.snapshot, present);
-        self.changes = (!keys.is_empty()).then(|| (before, keys.into_iter().collect()));
-        Ok(())
     }
 
     /// Compares all rows with what the last batch says that they take.
@@ -125,19 +131,18 @@ impl Census {
             self.count(&key, None, Some(&row));
         }
         self.next_key = rows.next().transpose()?.map(|(key, _)| key);
-        self.owed_rows = self.owed_rows.saturating_sub(count);
         Ok(())
     }
 
     fn recount(&mut self, count: usize) -> Result<()> {
-        let Some((before, mut rest)) = self.changes.take() else { return Ok(()) };
-        let keys = rest.split_off(rest.len().saturating_sub(count));
-        let keys = Vec::from_iter(keys.iter().map(|key| &key[..]));
-        let rows = before.get_all(&keys)?.into_iter().zip(self.snapshot.get_all(&keys)?);
+        let Some(mut changes) = self.changes.take() else { return Ok(()) };
+        self.recounting_steps += 1;
+        let keys = changes.take_keys(count, self.next_key.as_ref().expect("it has moved on"))?;
+        let rows = look_up(&keys, &changes.before, &self.snapshot)?;
         for (key, (old, new)) in keys.iter().zip(rows) {
             self.count(key, old.as_ref(), new.as_ref());
         }
-        self.changes = (!rest.is_empty()).then_some((before, rest));
+        self.changes = Some(changes).filter(|it| !it.unread.is_empty() || !it.keys.is_empty());
         Ok(())
     }
 
@@ -151,6 +156,47 @@ impl Census {
             self.heaps[(value.0.slot.0 / STRETCH_SLOTS) as usize % HEAPS].push(value);
         }
     }
+}
+
+impl Changes {
+    /// Reads about `count` more writes. Once it has read all, it gives that many of the keys below `end`.
+    fn take_keys(&mut self, count: usize, end: &[u8]) -> Result<Vec<Bytes>> {
+        let mut writes = 0;
+        while !self.unread.is_empty() {
+            if writes >= count {
+                return Ok(Vec::new());
+            }
+            for entry in self.before.headers_in(self.unread.clone(), HEADER_BYTES_AT_ONCE)? {
+                let written =
+                    batch::references(&entry)?.map(|(key, _)| key).inspect(|_| writes += 1);
+                self.keys.extend(written.filter(|&key| key < end).map(Bytes::copy_from_slice));
+                self.unread.start = entry.tag.slot + 1;
+            }
+        }
+        Ok(std::iter::from_fn(|| self.keys.pop_first()).take(count).collect())
+    }
+}
+
+/// The row of each key in both snapshots.
+fn look_up(
+    keys: &[Bytes],
+    old: &Snapshot,
+    new: &Snapshot,
+) -> Result<Vec<(Option<Row>, Option<Row>)>> {
+    let look_up_part = |keys: &[Bytes]| -> Result<Vec<_>> {
+        let keys = Vec::from_iter(keys.iter().map(|key| &key[..]));
+        Ok(old.get_all(&keys)?.into_iter().zip(new.get_all(&keys)?).collect())
+    };
+    let mut parts = keys.chunks(keys.len().div_ceil(THREADS_MAX).max(CHANGES_PER_THREAD_MIN));
+    let own = parts.next().unwrap_or_default();
+    std::thread::scope(|scope| {
+        let helpers = Vec::from_iter(parts.map(|part| scope.spawn(move || look_up_part(part))));
+        let mut rows = look_up_part(own)?;
+        for helper in helpers {
+            rows.extend(helper.join().expect("a panic ends the process")?);
+        }
+        Ok(rows)
+    })
 }
 
 impl Snapshot {

@@ -108,7 +108,7 @@ fn counting(shared: &Arc<Shared>) -> Stage {
 }
 
 fn count(census: &mut Census, shared: &Shared) -> Result<Option<Box<Inventory>>> {
-    census.move_on()?;
+    census.move_on();
     if !census.step()? {
         return Ok(None);
     }

@@ -240,9 +240,7 @@ impl Compactor {
         let eighths = |part: u64, whole: u64| part / whole.div_ceil(8).max(1);
         let by_room = eighths(lacking, lead).min(4 + lacking / ROOM_PER_DOUBLING);
         let eighths = eighths(excess, self.excess_bytes_max()).max(by_room);
-        static NO_STEP: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var_os("TRY_NO_STEP").is_some());
-        let can_keep_step = eighths < 4 && allowed > 0 && self.load.is_busy() && !*NO_STEP;
+        let can_keep_step = eighths < 4 && allowed > 0 && self.load.is_busy();
         if can_keep_step { Need::Due } else { Need::Urgent(eighths.clamp(4, 7) - 4) }
     }
 

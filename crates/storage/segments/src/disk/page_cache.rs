@@ -12,7 +12,7 @@ const MEMORY_DIVISOR: u64 = 4;
 /// Whether a folder of this size is likely to stay in the cache.
 pub fn can_hold(bytes: u64) -> bool {
     static MEMORY_BYTES: LazyLock<u64> = LazyLock::new(|| memory_bytes().unwrap_or(0));
-    bytes < *MEMORY_BYTES / MEMORY_DIVISOR && std::env::var_os("TRY_NO_CACHE").is_none()
+    bytes < *MEMORY_BYTES / MEMORY_DIVISOR
 }
 
 /// Hands these cached bytes to the device and waits for that, as a direct write would have.

@@ -133,6 +133,12 @@ impl Reader {
         self.shared.requests.lock().supplied_bytes
     }
 
+    /// The same, less what it has shown that it writes within a moment.
+    pub fn supply_backlog_bytes(&self) -> usize {
+        let requests = self.shared.requests.lock();
+        requests.supplied_bytes.saturating_sub(requests.welcome_bytes)
+    }
+
     /// Those of the ascending `addresses` that are on the disk and known to match their headers, up to
     /// about `bytes_max`, and where it stopped looking.
     pub fn values(&self, addresses: &[Address], bytes_max: usize) -> Result<(Vec<Value>, Address)> {

@@ -330,9 +330,11 @@ impl Compactor {
     /// Under a lasting load of overwrites, each new file is compacted within one turn of the folder.
     fn advise_disk(&self, is_due: bool) {
         let disk = &self.values.0.folder.disk;
-        if is_due {
+        // A file system may take more space for cached writes than they need.
+        let is_low = self.garbage_bytes_max == 0;
+        if is_due && !is_low {
             disk.expect_to_reread(Some(self.values.bytes_on_disk()));
-        } else if self.garbage_bytes < self.garbage_bytes_max / 3 {
+        } else if is_low || self.garbage_bytes < self.garbage_bytes_max / 3 {
             disk.expect_to_reread(None);
         }
     }

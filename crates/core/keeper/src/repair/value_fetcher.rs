@@ -81,7 +81,7 @@ impl ValueFetcher {
         let may_ask = now >= self.resume_at
             && log.has_space_for(MESSAGE_BYTES)
             && !log.is_at_bound()
-            && waiting_bytes <= settings.tuning.window_bytes / 2;
+            && reader.supply_backlog_bytes() <= settings.tuning.window_bytes / 2;
         // Only half, since values take more room in their files, and a page may be one value over.
         let room_bytes = reader.usage().room.bytes.saturating_sub(waiting_bytes as u64).div_ceil(2);
         let bytes_max = room_bytes.min(settings.tuning.window_bytes as u64) as usize;

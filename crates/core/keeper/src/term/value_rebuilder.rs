@@ -250,8 +250,10 @@ impl Sweep {
         let (reader, dealer) = (cx.log.reader(), &cx.settings.dealer);
         let (offers, window_bytes) =
             (self.deliveries.offers(leader, cx), cx.settings.tuning.window_bytes);
-        let plan =
-            plan(if reader.supplied_bytes() > window_bytes / 2 { 0 } else { window_bytes }, cx);
+        let plan = plan(
+            if reader.supply_backlog_bytes() > window_bytes / 2 { 0 } else { window_bytes },
+            cx,
+        );
         // Pacing protects clients, so it is off when they wait for an acceptor to be backfilled.
         let has_gap = |id| leader.acceptor(id).is_some_and(|it| !it.gap.is_empty());
         let is_awaited =

@@ -13,6 +13,7 @@ use super::inventory::Inventory;
 use super::live::{Live, Releaser};
 use super::live_file::{self, Saver};
 use super::recount::Recount;
+use super::refill_writer::RefillWriter;
 use crate::reader::Shared;
 use crate::{Result, v8};
 
@@ -28,7 +29,7 @@ pub(crate) struct Collector {
     /// The inventory's end and `followed_bytes` when it was last saved.
     saved: Option<(Slot, u64)>,
     may_have_file: bool,
-    old_values: [values::Appender; 2],
+    refill_writer: RefillWriter,
     pub compactor: values::Compactor,
     releaser: Releaser,
     /// The files have been told of deaths below this.
@@ -45,7 +46,7 @@ impl Collector {
             saver: None,
             saved: None,
             may_have_file: true,
-            old_values: [files.appender(), files.appender()],
+            refill_writer: RefillWriter::new(files),
             compactor: shared.entries.values.compactor(),
             releaser: Releaser::default(),
             released_to: Slot(0),
@@ -111,7 +112,7 @@ impl Collector {
             inventory.release();
         }
         let unfollowed = inventory.note_absent(absent, shared)?;
-        inventory.take_supplied(shared, &mut self.old_values)?;
+        inventory.take_supplied(shared, &mut self.refill_writer)?;
         shared.requests.lock().is_counted = inventory.is_complete(&shared.state());
         inventory.publish(shared, unfollowed)
     }

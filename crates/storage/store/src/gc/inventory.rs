@@ -8,17 +8,15 @@ use paxos::{Address, Slot};
 
 use super::address_set::AddressSet;
 use super::live::{Live, release_batch_bytes};
+use super::refill_writer::RefillWriter;
 use crate::reader::Shared;
 use crate::snapshot::{Pin, State};
 use crate::totals::Totals;
-use crate::value_files::ValueFiles;
 use crate::{Result, batch};
 
 /// Some tens of milliseconds.
 const FOLLOW_STEP_BYTES: usize = 16 << 20;
 const CHECK_STEP_ABSENT: usize = 1 << 19;
-/// So many supplied bytes gather only if one thread does not keep up, at about 1 GB/s.
-const HALVED_BYTES_MIN: usize = 24 << 20;
 
 /// What others ask of the collector, and what it asks of them.
 #[derive(Default)]
@@ -28,6 +26,8 @@ pub(crate) struct Requests {
     pub is_counted: bool,
     supplied: Vec<Value>,
     pub supplied_bytes: usize,
+    /// So many of them are no backlog.
+    pub welcome_bytes: usize,
     pub release_to: Slot,
 }
 
@@ -163,12 +163,8 @@ impl Inventory {
         Ok(unfollowed)
     }
 
-    pub fn take_supplied(
-        &mut self,
-        shared: &Shared,
-        appenders: &mut [values::Appender; 2],
-    ) -> Result<()> {
-        let mut values = std::mem::take(&mut shared.requests.lock().supplied);
+    pub fn take_supplied(&mut self, shared: &Shared, writer: &mut RefillWriter) -> Result<()> {
+        let mut values = writer.take_step(&mut shared.requests.lock().supplied);
         let bytes: usize = values.iter().map(Value::weight).sum();
         let (mut missing, mut live) = (self.missing.lookup(), self.live.fingerprints());
         values.retain(|value| missing.contains(value.address));
@@ -179,10 +175,10 @@ impl Inventory {
         }
         values.sort_by_key(|value| value.address);
         values.dedup_by_key(|value| value.address);
-        write_in_halves(&shared.entries.values, &values, appenders)?;
+        writer.write(shared, &values)?;
         self.missing.remove(&Vec::from_iter(values.iter().map(|value| value.address)));
         if self.missing.is_empty() {
-            appenders[0].close()?;
+            writer.close()?;
         }
         // Before they cease to count as waiting, or their room would be given out again.
         if bytes > 0 {
@@ -190,6 +186,8 @@ impl Inventory {
         }
         let mut requests = shared.requests.lock();
         requests.supplied_bytes -= bytes;
+        // One step is written while the next gathers.
+        requests.welcome_bytes = 2 * writer.quick_bytes;
         requests.missing = self.missing.clone();
         Ok(())
     }
@@ -215,27 +213,4 @@ impl Inventory {
         });
         updated.map(drop)
     }
-}
-
-/// Writes the ascending `values`, and leaves only the first appender open. If they are many, the second
-/// half begins a file of its own on another thread, and the next values go on in that file.
-fn write_in_halves(
-    files: &ValueFiles,
-    values: &[Value],
-    appenders: &mut [values::Appender; 2],
-) -> Result<()> {
-    let [first, second] = appenders;
-    if values.iter().map(Value::weight).sum::<usize>() < HALVED_BYTES_MIN {
-        return files.write(values.iter(), first);
-    }
-    let middle = values[values.len() / 2].address.slot;
-    let (early, late) = values.split_at(values.partition_point(|it| it.address.slot < middle));
-    std::thread::scope(|scope| {
-        let helper = scope.spawn(|| files.write(late.iter(), second));
-        files.write(early.iter(), first)?;
-        first.close()?;
-        helper.join().expect("a panic ends the process")
-    })?;
-    appenders.swap(0, 1);
-    Ok(())
 }

@@ -21,6 +21,7 @@ mod live;
 mod live_file;
 mod pacer;
 mod recount;
+mod refill_writer;
 mod rewriter;
 mod scanner;
 

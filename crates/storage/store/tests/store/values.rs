@@ -125,7 +125,7 @@ fn a_store_that_starts_over_keeps_its_values_and_lacks_only_what_it_missed() {
 fn values_that_are_supplied_in_bulk_read_back_after_an_opening() {
     let options = Options { value_file_bytes: 64 << 20, log_bytes_floor: 1 << 30, ..scaled() };
     let mut leader = Rig::new(in_memory(&options).0, options.clone());
-    overwrite(&mut leader, 0..7000);
+    overwrite(&mut leader, 0..10_000);
     let (folder, disk, _) = in_memory(&options);
     let mut standby = folder.open().unwrap();
     let headers = leader.log.iter().map(|it| Entry { values: Arc::default(), ..it.clone() });
@@ -134,9 +134,9 @@ fn values_that_are_supplied_in_bulk_read_back_after_an_opening() {
     let first = standby.reader.missing(Address::default(), 3500);
     standby.reader.supply(leader.reader.values(&first, usize::MAX).unwrap().0);
     standby.settle().unwrap();
-    assert_eq!(mend(&mut standby, &leader), 3500);
-    // The middle two quarters share one.
-    assert_eq!(value_files(&*disk).len(), 3);
+    assert_eq!(mend(&mut standby, &leader), 6500);
+    // Steps of two parts, four and one. Each goes on in the last file of the one before.
+    assert_eq!(value_files(&*disk).len(), 5);
 
     let mut standby = folder.open().unwrap();
     standby.settle().unwrap();

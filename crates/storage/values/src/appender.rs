@@ -44,7 +44,8 @@ impl Output {
     fn has_room(&self, writer: &FileWriter, file_bytes: u64) -> bool {
         let (offset, recycled_bytes) = (u64::from(writer.offset()), self.recycled_bytes);
         let is_filled = recycled_bytes >= file_bytes / 2
-            && offset + format::table_bytes(self.cells.len()) >= recycled_bytes / 50 * 49;
+            && offset + format::table_bytes(self.cells.len())
+                >= recycled_bytes - recycled_bytes / 100;
         offset < file_bytes && !is_filled
     }
 

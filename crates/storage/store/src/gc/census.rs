@@ -25,8 +25,10 @@ const THREADS_MAX: usize = 8;
 const CHANGES_PER_THREAD_MIN: usize = 1024;
 const HEADER_BYTES_AT_ONCE: usize = 1 << 20;
 
-/// After a round of more steps than this, writers have outrun it, and it stays in that snapshot.
-const ROUND_STEPS_MAX: usize = 32;
+/// It moves on only while it has taken at most so many steps for each that has scanned, and a few
+/// more. So it ends however fast writers are.
+const STEPS_PER_SCAN_MAX: i64 = 4;
+const SPARE_STEPS_MAX: i64 = 32;
 
 /// Adding to a block of the set costs the same for one address as for many, and rows come in no order
 /// of address. So addresses wait in heaps, each for stretches of so many slots, up to so many steps' worth.
@@ -45,8 +47,7 @@ pub(super) struct Census {
     heaps: Vec<Vec<(Address, u32)>>,
     died: Vec<Address>,
     changes: Option<Changes>,
-    /// Since it last moved on.
-    recounting_steps: usize,
+    spare_steps: i64,
 }
 
 /// What was written behind the scan between two snapshots.
@@ -61,19 +62,21 @@ struct Changes {
 impl Census {
     /// `snapshot` must have all rows.
     pub fn new(snapshot: Snapshot) -> Self {
-        let (values, sum, died, changes, recounting_steps) = Default::default();
+        let (values, sum, died, changes) = Default::default();
         let (next_key, heaps) = (Some(Bytes::new()), vec![Vec::new(); HEAPS]);
-        Self { snapshot, next_key, sum, values, heaps, died, changes, recounting_steps }
+        Self { snapshot, next_key, sum, values, heaps, died, changes, spare_steps: SPARE_STEPS_MAX }
     }
 
     /// Returns true once it has seen all rows.
     pub fn step(&mut self) -> Result<bool> {
         let step_rows = self.snapshot.shared.options.census_step_rows;
+        self.spare_steps -= 1;
         self.recount(step_rows * CHANGES_PER_ROW)?;
         if self.changes.is_some() {
             return Ok(false);
         }
         self.scan(step_rows)?;
+        self.spare_steps = (self.spare_steps + STEPS_PER_SCAN_MAX).min(SPARE_STEPS_MAX);
         let waiting_max = if self.next_key.is_some() { step_rows * WAITING_STEPS } else { 0 };
         let mut added = 0;
         while added < step_rows * 4 && self.heaps.iter().map(Vec::len).sum::<usize>() > waiting_max
@@ -95,13 +98,11 @@ impl Census {
 
     /// Goes on in the present snapshot, once it has caught up with its own.
     pub fn move_on(&mut self) {
-        let keeps_up = self.recounting_steps <= ROUND_STEPS_MAX;
-        if self.changes.is_none() && self.next_key.is_some() && keeps_up {
+        if self.changes.is_none() && self.next_key.is_some() && self.spare_steps > 0 {
             let present = self.snapshot.renewed();
             let unread = self.snapshot.applied()..present.applied();
             let before = std::mem::replace(&mut self.snapshot, present);
             self.changes = Some(Changes { before, unread, keys: BTreeSet::new() });
-            self.recounting_steps = 0;
         }
     }
 
@@ -136,7 +137,6 @@ impl Census {
 
     fn recount(&mut self, count: usize) -> Result<()> {
         let Some(mut changes) = self.changes.take() else { return Ok(()) };
-        self.recounting_steps += 1;
         let keys = changes.take_keys(count, self.next_key.as_ref().expect("it has moved on"))?;
         let rows = look_up(&keys, &changes.before, &self.snapshot)?;
         for (key, (old, new)) in keys.iter().zip(rows) {

@@ -27,7 +27,7 @@ fn a_census_keeps_no_old_snapshot_and_counts_what_changed_behind_it() {
 #[test]
 fn a_census_that_writers_outrun_still_ends() {
     let (steps, _) = count_beside_writes(0, 200);
-    assert!(steps < 900, "{steps} steps");
+    assert!(steps < 400, "{steps} steps");
 }
 
 /// Checks the count of a standby that starts. Returns its steps, and after how many it last moved on.

@@ -96,6 +96,7 @@ impl Copier {
     /// A full disk only ends the compaction.
     pub fn step(&mut self) -> Result<()> {
         let result = self.running.take().map_or(Ok(()), |compaction| self.go_on(compaction));
+        self.set_pace(self.pace);
         self.conclude(result)
     }
 
@@ -144,7 +145,6 @@ impl Copier {
     }
 
     fn conclude(&mut self, result: Result<()>) -> Result<()> {
-        self.set_pace(self.pace);
         if self.running.is_none() {
             self.values.0.partial_bytes.store(0, Ordering::Relaxed);
         }

@@ -30,7 +30,7 @@ pub fn fragments_in(folder: &Path) -> Vec<Fragment> {
     let (seat, _) = acceptor::read_hard_state(&*disk).unwrap();
     let values = acceptor::read_fragments(disk, seat).unwrap();
     let all = values.read(Address::default()..Address::END, |_| true, usize::MAX).unwrap();
-    all.values.into_iter().map(|(address, body)| Fragment { address, body }).collect()
+    all.values.into_iter().map(|(address, body)| Fragment::new(address, body)).collect()
 }
 
 fn fragments_of(site: &Site, acceptor: u8) -> Vec<Fragment> {
@@ -203,6 +203,27 @@ fn a_value_that_is_beyond_saving_is_named_and_goes_only_if_the_operator_says_so(
     let report =
         recover_with(&lost, &lost.successor(), &[3, 5, 7], "--delete-lost-records").unwrap();
     assert!(report.contains("up to revision 4") && report.contains("LEFT OUT"), "{report}");
+}
+
+#[test]
+fn the_audit_trail_is_salvaged_and_a_page_that_is_beyond_saving_is_named() {
+    let lost = Site::new();
+    let mut dev = lost.dev("");
+    lost.signal(&["acceptor-1", "acceptor-2"], Signal::KILL);
+    // Its page is the first value.
+    lost.run("bench --rate 2000 --duration 1s --warm-up 0s --records 2000 --value-size 100")
+        .unwrap();
+    lost.run("audit --verify").unwrap();
+    lost.etcdctl("put later 1").unwrap();
+    lost.run("audit --verify").unwrap();
+    dev.stop(Signal::TERM);
+
+    rot_fragment(&lost, 0);
+    let new = lost.successor();
+    let report = recover(&lost, &new, &[3, 5, 7]).unwrap();
+    assert!(report.contains("audit trail is gone") && !report.contains("compacted"), "{report}");
+    let _dev = new.dev("");
+    assert_refused(new.run("audit --verify"), "of shard 0 is lost");
 }
 
 #[test]

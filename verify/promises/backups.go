@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -42,6 +43,51 @@ func backedUp(script func(*run)) func(*run) {
 			r.judge("B1", strings.Contains(output, " 0 brought back, 0 overwritten, 0 deleted"), "the backup differs: %s", output)
 		}
 	}
+}
+
+// The disk with the backup and its key fills up and loses power, while machines fail. It must then bring all records back.
+func backupLosesPower(r *run) {
+	vault := r.dir + "/vault"
+	makeExt4(vault)
+	place, key, ballast := vault+"/data/backups/offsite", "--key-file="+vault+"/data/offsite.key", vault+"/data/ballast"
+	backup := []string{"backup", "--config", r.config(), "--to", place, key, "--keep=1s"}
+	var covered time.Time // the start of the last run that succeeded
+	cutPower := func(commands ...*background) {
+		dropUnsynced(vault)
+		for _, command := range commands {
+			command.kill()
+		}
+		remountExt4(vault)
+		output, ok := r.command(120, "backup", "--verify", "--to", place, key)
+		times := regexp.MustCompile(`[\d-]+T[\d:.]+Z`).FindAllString(output, -1)
+		ok = ok && len(times) > 0 && !checked(time.Parse(time.RFC3339, slices.Max(times))).Before(covered)
+		r.judge("B1", ok, "after a power cut, a backup that had covered %v: %s", covered, output)
+	}
+	complete := func(flags ...string) {
+		covered = time.Now().Truncate(time.Millisecond)
+		r.insist("B1", slices.Concat(backup, flags)...)
+		cutPower()
+	}
+	complete()
+	for trial := range 6 {
+		follower := inBackground(slices.Concat(backup, []string{"--follow", "--full"}[:1+trial%2])...)
+		pair := r.crashLeaderAndOne()
+		if trial%3 == 0 {
+			shell("fallocate -l 5G %[1]s; sleep 3; rm %[1]s", ballast)
+		}
+		sleep(7 * random.Float64())
+		if follower.hasEnded() {
+			r.judge("B1", false, "the backup stopped following: %s", &follower.output)
+		}
+		cutPower(follower)
+		r.start(pair...)
+	}
+	complete("--full")
+	r.settle()
+	resume := r.quiesce()
+	complete()
+	r.load.fullHistory = false
+	r.refill("B1", resume, "restore", "--from", place, key)
 }
 
 // A client counts up in two records, while machines fail and the backup is killed. Then they are put back to many times.

@@ -73,6 +73,48 @@ func strandedAndForgotten(r *run) {
 	}
 }
 
+// One write is acknowledged with as few votes and copies as will do, and nobody hears that it committed.
+// Then all keepers and two voters forget it, and two more voters are out of reach. Recovery must wait for those.
+func lastWrite(r *run) {
+	const round = 250 * time.Millisecond
+	acknowledged := 0
+	for _, trial := range random.Perm(12) {
+		leader, acceptors := r.leaderAtSiteA(), r.acceptors().pick(7)
+		forgetful, hidden, unreached := acceptors[:2], acceptors[2:4], acceptors[5+trial%2:]
+		standbys := r.keepers().except(leader)
+		copies, rounds := standbys.in([]string{"site-a", "site-b", ""}[trial/2%3]), 1+trial/6
+		resume := r.quiesce()
+		r.backUp(forgetful...)
+		r.cutOneWay(r.keepers(), standbys.except(copies...))
+		sleep(0.5) // until the leader has given those up
+		r.delay(acceptors, nodes{leader}, round)
+		r.cutOneWay(r.keepers(), unreached)
+		c, answer := r.load.at(leader).caller(), make(chan *call)
+		c.timeout = 2 * time.Second
+		go func() { answer <- r.load.insert(c, trial%partitions) }()
+		sleep((float64(rounds) - 0.2) * round.Seconds())
+		r.cutOneWay(r.keepers(), r.all())
+		it := <-answer
+		if say("with copies at %v, nothing at %v, and %d rounds: %v", copies, unreached, rounds, it); !it.changed {
+			resume()
+			r.settle()
+			continue
+		}
+		acknowledged++
+		r.powerOff(r.all()...)
+		r.heal()
+		r.wipe(r.keepers()...)
+		r.rollBack(forgetful...)
+		r.start(r.all().except(hidden...)...)
+		resume()
+		r.serves(4, r.keepers())
+		r.settle()
+	}
+	if acknowledged < 3 {
+		r.unjudged("only %d of the last writes were acknowledged", acknowledged)
+	}
+}
+
 // A wiped keeper is refilled over slow links, while the whole keepers crash, restart or pause.
 func midRefill(r *run) {
 	r.load.size.Store(100_000)

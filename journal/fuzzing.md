@@ -35,5 +35,8 @@ Six targets came with values: `value-files`, `addresses`, `fragments`, `entries`
 | An entry under a site key that the leader lacks: a panic | A faulty keeper |
 | A table with a wrong length hid a value from some reads and not others | Damage that passes a checksum |
 
-Not fuzzed: TLS, HTTP/2 and gRPC framing, and the index library's own files. The store's tests flip
-bits in those files, and its mark is fuzzed through the index in memory.
+Three targets take a whole folder of real files: `backup`, `keyrings` and `index-files`. Their contents are authenticated with a key that no attacker has,
+so these targets do not repair that. They require the true records or an error, and that a refused start changes no file.
+Contents that a holder of the key has forged are therefore not tried. By reading, a backup's entry with no generation, or with a pack of an unknown shard, would panic the command.
+
+Not fuzzed: TLS, HTTP/2 and gRPC framing, and the index tables of format v8.

@@ -5,6 +5,7 @@
 //! stop accidents and not attackers, so targets make them right before the code under test looks.
 
 mod acceptors;
+mod backups;
 mod cluster;
 mod conversations;
 mod files;
@@ -12,7 +13,9 @@ mod fixture;
 #[cfg(test)]
 mod found;
 mod journal;
+mod keys;
 mod links;
+mod real_files;
 mod shares;
 mod stores;
 mod values;
@@ -43,7 +46,7 @@ pub struct Target {
     pub feed: fn(&[u8]) -> bool,
 }
 
-pub const TARGETS: [Target; 25] = [
+pub const TARGETS: [Target; 28] = [
     links::FRAMES,
     links::HELLO,
     links::BADGE,
@@ -68,6 +71,9 @@ pub const TARGETS: [Target; 25] = [
     stores::ROWS,
     stores::COMMANDS,
     stores::COMMANDS_WITH_VALUES,
+    stores::INDEX_FILES,
+    keys::KEYRINGS,
+    backups::BACKUP,
     files::CONFIGURATION,
 ];
 
@@ -76,8 +82,13 @@ impl Target {
         TARGETS.iter().find(|target| target.name == name).expect("there is no such target")
     }
 
-    /// If so, an input takes a hundred times as long.
-    pub fn runs_a_cluster(&self) -> bool {
+    /// If so, an input takes up to a hundred times as long.
+    pub fn is_slow(&self) -> bool {
+        let on_real_files = [stores::INDEX_FILES, keys::KEYRINGS, backups::BACKUP];
+        self.runs_a_cluster() || on_real_files.iter().any(|it| it.name == self.name)
+    }
+
+    fn runs_a_cluster(&self) -> bool {
         self.name == conversations::CONVERSATION.name
     }
 

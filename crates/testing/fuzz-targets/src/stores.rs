@@ -15,6 +15,7 @@ use store::index::MemoryIndex;
 use store::{Executor, Folder, Index, Options, Reader, StateMachine, Transaction, View, Work};
 
 use crate::fixture::{disk_with_log, entry, log_on, store_options};
+use crate::real_files::{pack, scratch, unpack};
 use crate::{Target, encode, join, split};
 
 const BUDGET: Budget = Budget { keys: 1000, response_bytes: 1 << 18 };
@@ -66,6 +67,50 @@ pub const KEEPER_FOLDER: Target = Target {
     },
 };
 
+/// The input is the folder of a real index, with its manifests and tables. Beside a sound log, it
+/// must give the true rows or an error.
+pub const INDEX_FILES: Target = Target {
+    name: "index-files",
+    seeds: || vec![SAVED.index.clone()],
+    feed: |input| {
+        let folder = scratch();
+        unpack(&SAVED.rest, folder.path());
+        unpack(input, &folder.path().join("index"));
+        let read = || rows(&Folder::lock(folder.path(), store_options())?.open()?.reader);
+        read().inspect(|found| assert!(*found == SAVED.rows)).is_ok()
+    },
+};
+
+/// A real folder, with a checkpoint for each slot.
+struct Saved {
+    index: Vec<u8>,
+    rest: Vec<u8>,
+    rows: Vec<Vec<u8>>,
+}
+
+static SAVED: LazyLock<Saved> = LazyLock::new(|| {
+    let (used, folder) = (Store::used(), scratch());
+    let options = Options { recent_bytes: 0, checkpoint_bytes: 1, ..store_options() };
+    let mut store = Folder::lock(folder.path(), options).unwrap().open().unwrap();
+    for entry in used.applied {
+        store.applier.apply(vec![entry]).unwrap();
+        while store.reader.checkpointed() < store.reader.applied() {
+            store.settle().unwrap();
+            std::thread::yield_now();
+        }
+    }
+    drop(store);
+    let index = pack(&folder.path().join("index"));
+    std::fs::remove_dir_all(folder.path().join("index")).unwrap();
+    Saved { index, rest: pack(folder.path()), rows: rows(&used.reader).unwrap() }
+});
+
+/// A key, its head, another key, and so on.
+fn rows(reader: &Reader) -> store::Result<Vec<Vec<u8>>> {
+    let rows = reader.snapshot().scan(&[], None).collect::<store::Result<Vec<_>>>()?;
+    Ok(rows.iter().flat_map(|(key, row)| [key.to_vec(), row.head().to_vec()]).collect())
+}
+
 /// The input is the one part of the saved list of live values, without its length and checksum.
 pub const LIVE_LIST: Target = Target {
     name: "live-list",
@@ -85,11 +130,7 @@ pub const LIVE_LIST: Target = Target {
 /// The input is a row's key, its head, another key, and so on. They are then read as records.
 pub const ROWS: Target = Target {
     name: "rows",
-    seeds: || {
-        let snapshot = Store::used().reader.snapshot();
-        let rows = snapshot.scan(&[], None).map(Result::unwrap);
-        vec![join(rows.flat_map(|(key, row)| [key.to_vec(), row.head().to_vec()]))]
-    },
+    seeds: || vec![join(rows(&Store::used().reader).unwrap())],
     feed: |input| {
         let mut store = Store::empty();
         store.execute(Arc::new(PutRows), Bytes::copy_from_slice(input)).unwrap();

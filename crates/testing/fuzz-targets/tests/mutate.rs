@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 const INPUTS_EACH: u64 = 5000;
-const CONVERSATIONS: u64 = 200;
+const SLOW_INPUTS_EACH: u64 = 200;
 
 #[test]
 fn no_mutation_of_a_seed_causes_a_panic_or_a_large_allocation() {
@@ -42,7 +42,7 @@ fn a_decoder_that_believes_a_length_is_caught() {
 
 fn first_failure(target: &Target) -> Option<String> {
     let seeds = (target.seeds)();
-    let inputs = if target.runs_a_cluster() { CONVERSATIONS } else { INPUTS_EACH };
+    let inputs = if target.is_slow() { SLOW_INPUTS_EACH } else { INPUTS_EACH };
     let failed = (0..inputs).find(|&number| {
         let rng = &mut StdRng::seed_from_u64(number);
         let mut input = seeds.choose(rng).unwrap().clone();

@@ -34,12 +34,12 @@ func keepDoing(callers int, action func(context.Context)) (stop func()) {
 	return func() { cancel(); running.Wait() }
 }
 
-// putMany saves small records in one transaction.
-func (l *load) putMany(c caller, keys []string) *call {
+// putMany saves records in one transaction.
+func (l *load) putMany(c caller, keys []string, size int) *call {
 	it, request := l.newCall("many puts", keys[0]), do()
 	it.puts = keys
 	for _, key := range keys {
-		request.Success = append(request.Success, putOp(key, value(it.id, 32)))
+		request.Success = append(request.Success, putOp(key, value(it.id, size)))
 	}
 	return l.perform(c, it, func(ctx context.Context) (*pb.ResponseHeader, error) {
 		response, err := c.kv.Txn(ctx, request)
@@ -67,7 +67,7 @@ func costlyRequests(r *run) {
 		for i := range 125 {
 			batch = append(batch, key(first+i))
 		}
-		l.putMany(l.anyEndpoint().caller(), batch)
+		l.putMany(l.anyEndpoint().caller(), batch, 32)
 		request := do()
 		for i := range 60 {
 			request.Success = append(request.Success, putOp(fmt.Sprint(bare.from, strings.Repeat(padding, 5), first+i), nil))

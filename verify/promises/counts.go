@@ -28,7 +28,7 @@ func counts(r *run) {
 		for i := first; i < countedKeys && len(keys) < 120; i += step {
 			keys = append(keys, countedKey(i))
 		}
-		l.putMany(c, keys)
+		l.putMany(c, keys, 32)
 	}
 	for first := 0; first < countedKeys; first += 120 {
 		putRun(l.anyEndpoint().caller(), first, 1)

@@ -8,12 +8,12 @@ import (
 	"io"
 	"net/http"
 	"strings"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
 // Callers who go by HTTP's status send puts, as to etcd's JSON gateway, its v2 API or a gRPC-Web proxy.
+// A put must be saved if it looks like a success, and only then.
 func notGRPC(r *run) {
 	const key, json = "own/plain", `{"key": "b3duL3BsYWlu", "value": "dg=="}`
 	message := checked((&pb.PutRequest{Key: []byte(key), Value: []byte("v")}).Marshal())
@@ -25,7 +25,10 @@ func notGRPC(r *run) {
 		{"POST", "/v3/kv/put", "application/grpc", json},
 		{"POST", "/v3/kv/put", "application/json", json + strings.Repeat(" ", 1<<20)},
 		{"PUT", "/v2/keys/own/plain", "application/x-www-form-urlencoded", "value=v"},
-		{"GET", "/health", "", ""},
+		{"GET", "/v3/kv/put", "application/json", json},
+		{"POST", "/v3/kv/put", "application/json", json[:len(json)-1]},
+		{"POST", "/v3/kv/put", "application/json", `{"key": "own/plain", "value": "v"}`},
+		{"POST", "/v3/kv/put", "application/json", ""},
 		{"HEAD", "/", "", ""},
 		{"POST", "/etcdserverpb.KV/Put", "application/json", json},
 		{"POST", "/etcdserverpb.KV/Put", "application/grpc+json", json},
@@ -39,8 +42,7 @@ func notGRPC(r *run) {
 	}
 	keeper := r.keepers().any()
 	for _, way := range []string{"https with HTTP/2", "https with HTTP/1.1", "http with HTTP/1.1"} {
-		transport := &http.Transport{TLSClientConfig: r.clientTLS(), ForceAttemptHTTP2: strings.HasSuffix(way, "2")}
-		client := http.Client{Transport: transport, Timeout: 10 * time.Second}
+		client, kv := r.httpClient(strings.HasSuffix(way, "2")), r.load.at(keeper).caller().kv
 		for _, it := range requests {
 			request := checked(http.NewRequest(it.method, fmt.Sprintf("%s://%s%s", strings.Fields(way)[0], clientAddress(keeper.host), it.path), strings.NewReader(it.body)))
 			request.Header.Set("Content-Type", it.contentType)
@@ -51,10 +53,14 @@ func notGRPC(r *run) {
 				response.Body.Close()
 				outcome = fmt.Sprintf("%s %.80s", response.Status, bytes.TrimSpace(text))
 			}
-			r.judge("L16", err != nil || response.StatusCode >= 400, "%s %s as %q, by %s: %s", it.method, it.path, it.contentType, way, outcome)
+			var saved int64
+			if err == nil && response.StatusCode < 400 {
+				saved = 1
+			}
+			r.judge("L16", hasCount(kv, key, saved), "%s %s as %q, by %s: %s", it.method, it.path, it.contentType, way, outcome)
+			await(patience, 0.1, func() bool { _, err := transact(kv, do(deleteOp(key))); return err == nil })
 		}
 	}
-	r.judge("L16", hasCount(r.load.at(keeper).caller().kv, key, 0), "a put that got an error must not be saved")
 }
 
 // Edits that would cost history or refuse writes are made with no terminal. The clients' record then
@@ -83,7 +89,7 @@ func slips(r *run) {
 	}
 	for _, text := range []string{
 		tuned(`quota_bytes = 500`), tuned(`history_bytes = 64`), tuned(`history_age = "6m"`), tuned(`history_age = 7`),
-		strings.Replace(good, `"k/0/"`, `"k/*/"`, 1),
+		strings.Replace(good, `"k/0/"`, `"k/*"`, 1),
 	} {
 		require(text != good, "cluster.toml has changed its form")
 		write(r.config(), text)

@@ -100,7 +100,7 @@ pub(crate) enum TermResult {
     },
     Scanned(Scanned),
     Replicator(ReplicatorResult),
-    Audited(MemberId, Finding),
+    Challenged(MemberId, Finding),
     /// What this acceptor should hold of the value that was picked.
     Challenge(MemberId, Pick, Option<Fragment>),
     Values(ValueResult),

@@ -61,7 +61,7 @@ impl Kind for FragmentsOfValues {
     type Node = AcceptorId;
     type Wanted = ValueRef;
     type Piece = Fragment;
-    /// For each of the two pulls. An acceptor's queue and a keeper's inbox take those and the auditor's.
+    /// For each of the two pulls. An acceptor's queue and a keeper's inbox take those and the challenger's.
     const REQUESTS_MAX: usize = 3;
     const ARE_KEEPERS: bool = false;
 

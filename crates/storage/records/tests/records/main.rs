@@ -5,6 +5,7 @@ mod branches;
 mod costs;
 mod counts;
 mod deletion;
+mod erasure;
 mod history;
 mod ids;
 mod limits;

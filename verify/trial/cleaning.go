@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
 	"blindlog/verify/cluster"
@@ -38,6 +39,21 @@ func (t *Trial) Churn(keeper *cluster.Node, bytes int) {
 				})
 			}
 			return puts.Wait()
+		})
+	}
+}
+
+// makeGarbage overwrites a large record, and small ones. Only those bring on a pass over the headers.
+func (t *Trial) makeGarbage(keeper *cluster.Node) {
+	t.Churn(keeper, 1<<20)
+	for _, partition := range t.Partitions {
+		var puts []clientv3.Op
+		for i := range 64 {
+			puts = append(puts, clientv3.OpPut(fmt.Sprint(partition, "churn", i), strings.Repeat(".", 900)))
+		}
+		t.Insist(func(ctx context.Context) error {
+			_, err := t.ClientOf(keeper).Txn(ctx).Then(puts...).Commit()
+			return err
 		})
 	}
 }
@@ -111,7 +127,7 @@ func (t *Trial) awaitNewSegments(keepers cluster.Nodes) {
 	t.Require(len(old) > 0, "the keepers have no segments, so their absence would prove nothing")
 	t.Eventually(func() error {
 		if left := slices.DeleteFunc(segments(), func(name string) bool { return !slices.Contains(old, name) }); len(left) > 0 {
-			t.Churn(keepers[0], 1<<20)
+			t.makeGarbage(keepers[0])
 			return fmt.Errorf("segments that cleaning should have erased are still there: %v", left)
 		}
 		return nil
@@ -122,7 +138,7 @@ func (t *Trial) awaitNewSegments(keepers cluster.Nodes) {
 func (t *Trial) AwaitErased(keeper *cluster.Node, nodes cluster.Nodes, bytes []byte) {
 	t.Eventually(func() error {
 		if paths := nodes.FilesHolding(bytes); len(paths) > 0 {
-			t.Churn(keeper, 1<<20)
+			t.makeGarbage(keeper)
 			return fmt.Errorf("bytes that cleaning should have erased are still in %v", paths)
 		}
 		return nil

@@ -1,4 +1,4 @@
-//! etcd's v3 gRPC API on a keeper's client port: KV, Watch, and what tools ask about a cluster.
+//! etcd's v3 gRPC API on a keeper's client port: KV, Watch, Lease, and what tools ask about a cluster.
 //!
 //! It trusts the keeper, and a client only as far as its rights go: every request is checked,
 //! and each client gets a bounded share of memory and threads. Every read is linearizable.
@@ -17,6 +17,7 @@ mod cluster;
 mod connection;
 mod cork;
 mod deletion;
+mod elections;
 mod errors;
 mod fetching;
 mod gateway;
@@ -27,6 +28,7 @@ mod inflow;
 mod keepalive;
 mod key_life;
 mod kv;
+mod leases;
 mod load;
 mod metadata;
 mod metering;
@@ -116,6 +118,8 @@ pub async fn serve(
     let threads = tokio::runtime::Handle::current().metrics().num_workers();
     let reactors = Reactors::start("clients", threads, gather)?;
     api.clone().answer_other_keepers(reactors.clone());
+    let others = api.cluster.shards().iter().filter(|it| it.id != records::leases::HOME);
+    let _settling = JoinSet::from_iter(others.map(|it| api.clone().settle_copies(it.id)));
     let mut port = Arrivals::open(api.clone()).await?;
     let scribe = audit::Scribe::start(api.host.clone(), api.flushes.clone());
     let mut connections = JoinSet::new();

@@ -74,6 +74,10 @@ impl Metadata {
         }
     }
 
+    pub fn without_id(self) -> Self {
+        Self { id: Ok(None), ..self }
+    }
+
     /// For a write. `message` is `request` as it came.
     pub fn request_id(
         &self,

@@ -24,6 +24,8 @@ pub struct Network {
     links: Vec<Vec<Link>>,
     /// Added to feeds alone, as by a long queue on the connections that carry them.
     pub feed_lag: Duration,
+    /// Added to pieces that are spread or supplied.
+    pub spread_lag: Duration,
     pub entries_fed: usize,
     /// The connections that carry appends are down, so that standbys depend on the feed.
     pub drops_appends: bool,
@@ -88,6 +90,7 @@ impl Network {
             keepers,
             links,
             feed_lag: Duration::ZERO,
+            spread_lag: Duration::ZERO,
             entries_fed: 0,
             drops_appends: false,
             entries_appended: 0,
@@ -159,7 +162,9 @@ impl Context {
             if self.is_stormy() { self.scenario.weather } else { Weather::default() };
         let (dice, long) = (&mut self.dice, self.scenario.timeout() * 4);
         let mut at = self.now + dice.up_to(self.scenario.latency);
-        let (Network { uplinks, downlinks, .. }, (from, to)) = (&mut self.network, packet.ends());
+        let (Network { uplinks, downlinks, spread_lag, .. }, (from, to)) =
+            (&mut self.network, packet.ends());
+        let lag = if packet.has_pieces() { *spread_lag } else { Duration::ZERO };
         if let Some(uplink) = uplinks.get_mut(&from).or(downlinks.get_mut(&to)) {
             at += uplink.delay + RETRANSMISSION_TIMEOUT * dice.random_bool(uplink.loss).into();
             if let bytes @ 1.. = packet.bulk_bytes() {
@@ -169,7 +174,7 @@ impl Context {
                 let wait = uplink.busy_until - self.now;
                 // Keepers have a connection of their own for bulk, so no heartbeat waits for it.
                 if matches!(packet, Packet::Message(..)) {
-                    return self.schedule(at + wait, Event::Arrival(packet));
+                    return self.schedule(at + wait + lag, Event::Arrival(packet));
                 }
                 at += wait;
             }
@@ -225,7 +230,7 @@ impl Context {
             self.schedule(again, Event::Arrival(packet.clone()));
         }
         if !self.dice.random_bool(loss) {
-            self.schedule(at, Event::Arrival(packet));
+            self.schedule(at + lag, Event::Arrival(packet));
         }
     }
 }
@@ -249,6 +254,13 @@ impl Packet {
             Self::Request(_, _, Request::Probe(_) | Request::Confirm(..))
                 | Self::Reply(_, _, Reply::Probed(_) | Reply::Confirmed(..))
                 | Self::Message(_, _, Message::Heartbeat(_) | Message::Follow(_))
+        )
+    }
+
+    fn has_pieces(&self) -> bool {
+        matches!(
+            self,
+            Self::Request(_, _, Request::Spread(..)) | Self::Message(_, _, Message::Spread(..))
         )
     }
 
@@ -305,13 +317,13 @@ impl Packet {
                 let rest = Release { range: release.range.end..end, ..release.clone() };
                 Some(Self::Request(*from, *to, Request::Release(*session, rest)))
             }
-            Self::Message(from, to, Message::Feed(feed)) => {
+            Self::Message(from, to, Message::Feed(feed)) if feed.handles.is_empty() => {
                 let entries = feed.entries.split_off(cut(feed.entries.len())?);
-                Some(Self::Message(*from, *to, Message::Feed(Feed { entries, ..*feed })))
+                Some(Self::Message(*from, *to, Message::Feed(Feed { entries, ..feed.clone() })))
             }
-            Self::Message(from, to, Message::Append(append)) => {
+            Self::Message(from, to, Message::Append(append)) if append.handles.is_empty() => {
                 let entries = append.entries.split_off(cut(append.entries.len())?);
-                let rest = Append { first: entries[0].tag.slot, entries, ..*append };
+                let rest = Append { first: entries[0].tag.slot, entries, ..append.clone() };
                 Some(Self::Message(*from, *to, Message::Append(rest)))
             }
             // The leader asks for the rest itself.
@@ -350,6 +362,7 @@ impl fmt::Display for Packet {
 fn describe_request(request: &Request, f: &mut fmt::Formatter<'_>) -> fmt::Result {
     match request {
         Request::Probe(probe) => write!(f, "probe of {} bytes", probe.padding.len()),
+        Request::Spread(_, pieces) => write!(f, "spread {pieces:?}"),
         Request::Retire(opening) => describe_opening(opening, f),
         Request::Prepare(prepare) => {
             write!(f, "prepare {} #{}", prepare.ballot.unverified(), prepare.attempt)
@@ -403,6 +416,7 @@ fn describe_reply(reply: &Reply, f: &mut fmt::Formatter<'_>) -> fmt::Result {
             write!(f, "fetched {shares} of {}..{}", slots.start, slots.end)
         }
         Reply::Outbid { promised } => write!(f, "outbid by {}", promised.unverified()),
+        Reply::Lacks(_, handles) => write!(f, "lacks {} fragments", handles.len()),
         Reply::Lost(session) => write!(f, "lost the session of {}", session.ballot),
     }
 }
@@ -438,7 +452,7 @@ fn describe_opening(signed: &Signed<Opening>, f: &mut fmt::Formatter<'_>) -> fmt
 fn describe_message(message: &Message, f: &mut fmt::Formatter<'_>) -> fmt::Result {
     match message {
         Message::Heartbeat(heartbeat) => write!(f, "{heartbeat:?}"),
-        Message::Submit { ballot, writes } => write!(f, "{} writes for {ballot}", writes.len()),
+        Message::Submit { ballot, writes, .. } => write!(f, "{} writes for {ballot}", writes.len()),
         Message::Outcomes(_, outcomes) => write!(f, "{} outcomes", outcomes.len()),
         Message::AskReadIndex { .. } => write!(f, "asks for a read index"),
         Message::ReadIndex(point) => write!(f, "read index {}", point.committed),
@@ -449,6 +463,9 @@ fn describe_message(message: &Message, f: &mut fmt::Formatter<'_>) -> fmt::Resul
             write!(f, "{} values of {}..{}", values.len(), range.start, range.end)
         }
         Message::Taken(_, writes, _) => write!(f, "has taken {} writes", writes.len()),
+        Message::Spread(_, pieces) => write!(f, "spread {pieces:?}"),
+        Message::Lacks(handles) => write!(f, "lacks {} values", handles.len()),
+        Message::Late(at) => write!(f, "values came late to {at:?}"),
         Message::Reconnected => write!(f, "reconnected"),
         Message::TakeOver(ballot) => write!(f, "take over from {ballot}"),
         Message::Append(Append { ballot, committed, first, entries, .. }) => {

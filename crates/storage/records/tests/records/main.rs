@@ -9,6 +9,7 @@ mod deletion;
 mod erasure;
 mod history;
 mod ids;
+mod leases;
 mod limits;
 mod load;
 mod model;

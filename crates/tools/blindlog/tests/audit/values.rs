@@ -98,8 +98,8 @@ pub fn only_its_own_fragments(evidence: &Evidence) -> Result<()> {
 
 /// The records are letters and digits, some are saved twice, and all are padded with zeros.
 pub fn fragments_look_random(evidence: &Evidence) -> Result<()> {
-    let all = evidence.recordings.iter().flat_map(Recording::fragments);
-    let bodies = all.map(|it| it.fragment.body).unique().collect_vec();
+    let all = evidence.recordings.iter().flat_map(Recording::fragment_bodies);
+    let bodies = all.unique().collect_vec();
     ensure!(!bodies.is_empty(), "no fragment was recorded");
     let mut words = bodies.iter().flat_map(|body| body.chunks_exact(WORD));
     ensure!(words.all_unique(), "fragments have bytes in common");
@@ -120,8 +120,8 @@ pub fn sizes_fall_in_classes(evidence: &Evidence) -> Result<()> {
     };
     let classes = (16..32usize).cartesian_product(4..12).map(|(bits, shift)| bits << shift);
     let lengths: HashSet<_> = classes.map(|class| class.div_ceil(stripes) + SEAL_BYTES).collect();
-    for sent in evidence.recordings.iter().flat_map(Recording::fragments) {
-        ensure!(lengths.contains(&sent.fragment.body.len()), "{:?} is in no class", sent.fragment);
+    for body in evidence.recordings.iter().flat_map(Recording::fragment_bodies) {
+        ensure!(lengths.contains(&body.len()), "a fragment of {} bytes is in no class", body.len());
     }
     Ok(())
 }
@@ -174,7 +174,7 @@ pub fn each_leak_is_caught(clean: &Evidence) {
         (sizes_fall_in_classes, "a value that is not padded", own.slice(..own.len() - 5)),
     ];
     for (check, leak, body) in leaks {
-        let fragment = Fragment { address: value.address, body };
+        let fragment = Fragment::new(value.address, body);
         let share = clean.dealer.deal_one(&entry, number);
         let beside_share = Share { fragments: vec![fragment.clone()], ..share };
         for request in
@@ -191,7 +191,7 @@ pub fn each_leak_is_caught(clean: &Evidence) {
     let zones = clean.recordings.iter().filter(|it| holds_it(it)).map(|it| &it.zone);
     let zone = zones.duplicates().next().unwrap();
     let third = clean.recordings.iter().position(|it| it.zone == *zone).unwrap();
-    let fragment = Fragment { address: value.address, body: deal(&value, AcceptorId(1)) };
+    let fragment = Fragment::new(value.address, deal(&value, AcceptorId(1)));
     send_request(&mut evidence, third, backfill(AcceptorId(1), fragment));
     let missed = no_pair_or_provider_has_enough_fragments(&evidence).is_ok();
     assert!(!missed, "the audit missed an old value that was backfilled under a third number");

@@ -175,3 +175,28 @@ An independent check read each change, and ran what reading could not settle.
 | 9ece5b3d | That narrowing. | As strict as before 4c1b61d5, by reading, unless a further proposal follows the cancellation. |
 | 68d94d5c | The test of `recover` from a trimmed log applies its shorter history, where it had only edited the file. | It failed because 9afefd1e changed that behaviour on purpose. The runbook had said both that an edit does nothing until `apply`, and that a node reads its tuning at its start. Every assertion remains, but this test no longer recovers from an edited file. |
 | a5e1c166 | A tester's test of a full leader behind a cut became two, and the one in which the log is trimmed is expected to fail. | Each half is stricter, and the pair is a weaker gate: the first form was not wrong, and still fails on the [open part of the bug](bugs/a-full-leader-that-is-cut-off.md#what-is-still-open). The half that must pass failed one run of 30, because its log was trimmed after all. It now has the segments of 128 MiB that this check asked for, with which it passed 28 of 28, and still failed without the fix. |
+
+## Six votes, spreading, leases, erasure and the gateway
+
+Judged by reading, by a tester who wrote none of these changes. The [sixth check](promise-check-6.md#changed-tests) has those just before.
+
+| what changed | verdict |
+|---|---|
+| The simulator's first seeds go on, up to ten times as many, if they miss a rare path. A script forces the declaration of lost acceptors. | The same seeds must keep every promise, and every path must still be reached. A path may now become ten times rarer unnoticed. |
+| `a_keeper_loses_an_unsynced_copy…` cuts the third keeper off. | As strict. A third copy would hide its subject. |
+| `a_new_keeper_gets_committed_values…` counts bytes before the first read. | The limits are the same. The bytes that a read fetches beside the refill are no longer bounded there, and were not its subject. |
+| `a_worse_leader_is_replaced_across_a_cut` gives the capped disk three times the load. | Just: that disk could carry the old load, so nothing was wrong with its leader. The limit is the same. |
+| `verify/retries` ends with a frozen leader. `AwaitHealthy` also waits for the clients' ports. | Stricter. |
+| `a_pass_over_headers_leaves_no_key…` searches once, when the store says that it has purged. | Stricter: it also holds that report. |
+| The tests of requests that are not gRPC move to other paths. | Just, since the gateway now serves the old ones. |
+| `DeletingAnEmptiedRangeUnseatsNobody` leaves the audit trail out of the live bytes that it waits for. | As strict. That is a wait, and the assertions are the same. |
+| `a_restored_keeper_sends_no_share_to_a_former_holder` waits for one former holder to be called, not both. | Neither may get a share, as before. A run may now try that on only one. |
+| `an_enormous_command_changes_nothing` has 40 MiB, not 33. A deployment names its `partition_depth`. An import is killed where a lease used to stop it. | They follow the product, with the same assertions. |
+
+The tester changed these, so they need another reader:
+
+| what changed | why |
+|---|---|
+| While a trial waits for a pass, it also overwrites small records (`makeGarbage`). | It made only large values, which bring on no pass over headers. So the wait rested on the rate of the load, and ran out in three rounds at a seventh of that rate, with the log still under its floor. The limit and the assertion are the same. |
+| `not-grpc` requires that a put is saved exactly if its status says so. `limits` has the limits that `init` now writes, and `slips` a pattern that is still refused. | The promises changed. |
+| In `limits`, a call whose deadline passes while the harness is starved is not judged. | That is the harness's rule for every other time. Twenty slow puts had left under 5 s for a report that comes every 5 s. |

@@ -30,6 +30,7 @@ impl Overload {
     /// The refusals that it causes do not prolong it, or bursts could keep it up for ever.
     pub fn note_refusal(&mut self, tuning: &Tuning, now: Duration) {
         if !self.is_present() {
+            tracing::info!("more writes come than can be saved, so the excess is refused");
             self.lasts_for = tuning.request_timeout / 4;
         }
         self.refused_at = now;

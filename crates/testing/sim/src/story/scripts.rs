@@ -66,6 +66,23 @@ fn a_keeper_that_starts_over_is_not_outrun_by_the_trim_point() {
     assert!(story.world.cx.now - since < 1000 * MS, "it got there only by luck");
 }
 
+/// Nobody waits for its syncs, and with small files each write takes only a few entries.
+#[test]
+fn a_standby_that_is_fed_writes_as_fast_as_the_backup() {
+    let mut story = calm(Tuning { segment_bytes: 6000, ..Tuning::default() }, |_| {});
+    story.require_service("the first start");
+    story.wait(5000 * MS);
+    let leader = usize::from(story.leader().0);
+    for _ in 0..100 {
+        let put = crate::oracle::Operation::Put { key: 0, bytes: 4000 };
+        story.world.keepers[leader].call(Some(put), &mut story.world.cx);
+        story.wait(4 * MS);
+    }
+    story.wait(100 * MS);
+    let unwritten = story.world.keepers.iter().map(|host| host.usage().unwrap().unwritten_bytes);
+    assert_eq!(unwritten.max(), Some(0));
+}
+
 #[test]
 fn a_leader_whose_clock_jumps_does_not_take_the_acceptors_for_slow() {
     jump_the_leaders_clock(|story, leader| {
@@ -511,7 +528,9 @@ pub(super) fn calm(tuning: Tuning, adjust: impl FnOnce(&mut Scenario)) -> Story 
         },
     };
     adjust(&mut scenario);
-    Story { world: World::new(scenario, Dice::new(0)), events: 0 }
+    // Any change to the code gives a script other luck. This shows whether it depends on that.
+    let seed = std::env::var("STORY_SEED").map_or(0, |it| it.parse().expect("a number"));
+    Story { world: World::new(scenario, Dice::new(seed)), events: 0 }
 }
 
 pub(super) fn acceptor(number: u8) -> Node {

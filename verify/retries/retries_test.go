@@ -68,7 +68,16 @@ func TestNoLibraryDoublesOrLosesAWriteWhileKeepersAreKilled(t *testing.T) {
 		awaitWrites(cluster.Patience)
 	}
 
-	client, err := c.Client(c.Keepers()...)
+	// Its connections stay open, so only the deadline of each try tells a client to go elsewhere.
+	leader, err := c.Leader()
+	must(err)
+	cluster.Nodes{leader}.Freeze()
+	time.Sleep(200 * time.Millisecond)
+	for _, feed := range feeds {
+		feed.input.Close()
+	}
+
+	client, err := c.Client(c.Keepers().Except(leader)...)
 	must(err)
 	defer client.Close()
 	for _, feed := range feeds {

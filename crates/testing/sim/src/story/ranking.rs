@@ -90,6 +90,9 @@ fn a_worse_leader_is_replaced_across_a_cut() {
         let mut story = busy();
         let [leader, standbys @ ..] = story.keepers();
         story.part_until(Node::Keeper(leader), &story.keepers_but(leader), NEVER);
+        // Only a third of the clients reach the leader, and a capped disk could just carry those.
+        story.world.cx.scenario.workload.pause_max /=
+            if matches!(fault, CappedDisk) { 3 } else { 1 };
         story.require_no_election(5 * SECOND, Cured);
         story.afflict([Node::Keeper(leader)], fault);
         story.require_heir(&standbys, fault);

@@ -106,4 +106,4 @@ A full leader is replaced by a keeper behind the trim point only because such a 
 
 In one full check, `TestSparseValuesAreRepairedManyAtATime` failed because its leader gave way for a "slow link" with no fault injected. The repairs were right, but in another keeper's log.
 All nodes shared one machine, where a put took about 130 ms, and a build and a search of seeds had just been added to the check's own load. The logs had no scores, so the cause is open.
-A guess is that the acceptors' shared disk was slow for the leader's probes and recovered for a standby's. The test is unchanged.
+A guess is that the acceptors' shared disk was slow for the leader's probes and recovered for a standby's. The test is unchanged. [A likelier cause](steady-on-a-crowded-machine.md) was found later.

@@ -45,6 +45,12 @@ pub static DROPPED_LOG_LINES: LazyLock<IntCounter> = LazyLock::new(|| {
     register_int_counter!("blindlog_dropped_log_lines_total", help).expect(UNIQUE)
 });
 
+pub static UNRECORDED_CALLS: LazyLock<IntCounter> = LazyLock::new(|| {
+    let help =
+        "Calls that the audit trail only counts, because the log took none of it for too long.";
+    register_int_counter!("blindlog_unrecorded_calls_total", help).expect(UNIQUE)
+});
+
 pub static COMPACTED_BYTES: LazyLock<IntCounter> = LazyLock::new(|| {
     let help = "Live values or fragments that this node has copied in order to free their files.";
     register_int_counter!("blindlog_compacted_bytes_total", help).expect(UNIQUE)
@@ -53,6 +59,16 @@ pub static COMPACTED_BYTES: LazyLock<IntCounter> = LazyLock::new(|| {
 pub static COLD_WRITES: LazyLock<IntCounter> = LazyLock::new(|| {
     let help = "Writes that this keeper, as leader, has put off until their reads were in memory.";
     register_int_counter!("blindlog_cold_writes_total", help).expect(UNIQUE)
+});
+
+pub static SPREAD_PIECES: LazyLock<IntCounter> = LazyLock::new(|| {
+    let help = "Values and fragments that this keeper has sent ahead of their slots.";
+    register_int_counter!("blindlog_spread_pieces_total", help).expect(UNIQUE)
+});
+
+pub static SUPPLIED_PIECES: LazyLock<IntCounter> = LazyLock::new(|| {
+    let help = "Values and fragments that this keeper has sent because those sent ahead were late.";
+    register_int_counter!("blindlog_supplied_pieces_total", help).expect(UNIQUE)
 });
 
 pub static BODY_READS: LazyLock<BodyReads> = LazyLock::new(|| {

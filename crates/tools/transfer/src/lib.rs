@@ -9,16 +9,19 @@
 mod changes;
 mod endpoints;
 mod erasures;
+mod leases;
 mod listing;
 mod load;
 mod rows;
 mod source;
 mod target;
+mod trail;
 mod writes;
 
 pub use endpoints::Tls;
 pub use etcd_proto::load_state::Phase;
 pub use etcd_proto::{KeyValue, LoadState};
+pub use leases::Leases;
 pub use load::Load;
 pub use rows::{Rows, bytes_of, one_by_one, read_ahead};
 pub use source::{Source, is_compacted};

@@ -2,7 +2,8 @@
 //! while each cloud provider records all that reaches its acceptors. Needs `etcdctl`.
 //!
 //! `tap` records, `checks` judges the record, and `leaks` shows that each check can fail.
-//! `values` does both for fragments, and `releases` for what is told of their deaths.
+//! `values` does both for fragments, `spreading` for those that standbys send, and
+//! `releases` for what is told of their deaths.
 //! `pool` does the same for several shards whose members move, and `former_holders` tries to
 //! have a provider or a machine sent one share number too many.
 
@@ -12,6 +13,7 @@ mod intruder;
 mod leaks;
 mod pool;
 mod releases;
+mod spreading;
 mod stage;
 mod tap;
 mod tls;
@@ -70,11 +72,14 @@ fn audit(mut stage: Stage) -> Evidence {
         stage.put("patient/small-and-saved-twice", &small_twin);
     }
     stage.erase_beside(&new_key(), &text(2000));
+    stage.run("audit --verify").unwrap();
     fail_over_while_writing(&mut stage);
     catch_up_from_behind_the_trim_point(&mut stage);
     repair_rot(&mut stage);
     swap_shares_between_providers(&mut stage);
     rebuild_past_a_forger(&mut stage);
+    // Every keeper has been wiped, so these names came back from the shares.
+    assert!(stage.run("audit").unwrap().contains("patient/saved-twice"));
     intruder::try_every_door(&stage);
 
     let evidence = Evidence::gather(&stage, twin);

@@ -129,7 +129,7 @@ impl LossEpisode {
 
 #[cfg(test)]
 mod tests {
-    use std::io::Write;
+    use std::io::{Read, Write};
     use std::net::{TcpListener, TcpStream};
 
     use super::*;
@@ -145,6 +145,24 @@ mod tests {
         assert!(!ends(3, 0, false), "its rate is enough");
         assert!(ends(3, 0, true));
         assert!(!ends(3, 0, true));
+    }
+
+    /// A peer that has answered before delays its acknowledgement, and TCP sends the last segment again.
+    #[test]
+    fn a_late_acknowledgement_is_no_loss() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (mut peer, _) = listener.accept().unwrap();
+        stream.set_nodelay(true).unwrap();
+        for _ in 0..3 {
+            rustix::net::sockopt::set_tcp_quickack(&peer, false).unwrap();
+            [b"a", b"b"].into_iter().for_each(|it| stream.write_all(it).unwrap());
+            std::thread::sleep(Duration::from_millis(60));
+            peer.read_exact(&mut [0; 2]).unwrap();
+            peer.write_all(b"c").unwrap();
+            stream.read_exact(&mut [0]).unwrap();
+        }
+        assert_eq!(LossMonitor::default().sample(&stream).unwrap().resent, 0);
     }
 
     #[test]

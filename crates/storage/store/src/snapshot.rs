@@ -272,11 +272,20 @@ impl Snapshot {
 
     /// Like [`View::get`] for each key, and much sooner if many of them must come from the disk.
     pub(crate) fn get_all(&self, keys: &[&[u8]]) -> Result<Vec<Option<Row>>> {
+        self.rows(keys, Wait::ForDisk).collect()
+    }
+
+    /// [`Self::row`] for each key.
+    pub(crate) fn rows<'a>(
+        &'a self,
+        keys: &[&[u8]],
+        wait: Wait,
+    ) -> impl Iterator<Item = Result<Option<Row>>> + use<'a> {
         let unsaved: Vec<_> = keys.iter().map(|key| self.unsaved(key)).collect();
         let rest = keys.iter().zip(&unsaved).filter(|(_, row)| row.is_none()).map(|(key, _)| *key);
-        let saved = self.state.checkpoint.get_all(&rest.collect::<Vec<_>>());
-        let mut saved = self.shared.watch(saved)?.into_iter();
-        Ok(unsaved.into_iter().map(|row| row.or_else(|| saved.next()).flatten()).collect())
+        let mut saved = self.state.checkpoint.get_all(&rest.collect::<Vec<_>>(), wait).into_iter();
+        let mut next_saved = move || self.shared.watch(saved.next().expect("one for each key"));
+        unsaved.into_iter().map(move |row| row.map_or_else(&mut next_saved, Ok))
     }
 
     /// Whether the row that `slot` wrote to `key`, which was alive at `judged_at`, still is.

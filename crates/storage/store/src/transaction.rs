@@ -173,12 +173,13 @@ impl Transaction {
         // By the time the disk has been asked for the last block, it may have brought the first.
         let mut missing = Vec::from_iter(keys.iter().map(|key| Hashed::new(key)));
         for wait in [Wait::Later, Wait::Never] {
-            for key in mem::take(&mut missing) {
-                if self.prefetched.get(key).is_none() {
-                    match self.committed.row(key.key, wait) {
-                        Err(Error::WouldBlock) => missing.push(key),
-                        row => self.prefetched.insert(key, row?),
-                    }
+            let mut asked = mem::take(&mut missing);
+            asked.retain(|&key| self.prefetched.get(key).is_none());
+            let rows = self.committed.rows(&Vec::from_iter(asked.iter().map(|it| it.key)), wait);
+            for (key, row) in asked.into_iter().zip(rows) {
+                match row {
+                    Err(Error::WouldBlock) => missing.push(key),
+                    row => self.prefetched.insert(key, row?),
                 }
             }
         }

@@ -21,6 +21,29 @@ const LOOKUPS_PER_SLOW_MAX: usize = 8;
 /// About as many reads as a solid-state disk serves at once.
 const LANES_MAX: usize = 32;
 
+/// A lookup that does not wait still takes about 30 µs if it has to ask the disk for its block.
+const ASKING_LOOKUP: Duration = Duration::from_micros(12);
+const SAMPLED_LOOKUPS: usize = 8;
+/// Such lanes each keep a core busy, for a millisecond or more.
+const ASKING_LANES_MAX: usize = 4;
+const LOOKUPS_PER_ASKING_LANE: usize = 40;
+
+pub fn map_without_waiting<T: Send + Sync>(
+    keys: &[&[u8]],
+    find: impl Fn(&[u8]) -> T + Sync,
+) -> Vec<T> {
+    let ((sample, rest), start) = (keys.split_at(keys.len().min(SAMPLED_LOOKUPS)), Instant::now());
+    let mut found = Vec::with_capacity(keys.len());
+    found.extend(sample.iter().map(|key| find(key)));
+    let lanes = ASKING_LANES_MAX.min(rest.len() / LOOKUPS_PER_ASKING_LANE);
+    if lanes > 1 && start.elapsed() > ASKING_LOOKUP * SAMPLED_LOOKUPS as u32 {
+        found.extend(map_in_lanes(rest, lanes, &find));
+    } else {
+        found.extend(rest.iter().map(|key| find(key)));
+    }
+    found
+}
+
 pub fn map<T: Send + Sync>(keys: &[&[u8]], find: impl Fn(&[u8]) -> T + Sync) -> Vec<T> {
     let (mut found, mut slow) = (Vec::with_capacity(keys.len()), 0);
     while let rest @ [key, ..] = &keys[found.len()..] {

@@ -69,9 +69,9 @@ pub trait Checkpoint: Send + Sync {
 
     fn get(&self, key: &[u8], wait: Wait) -> Result<Option<Row>>;
 
-    /// One answer for each key. Where lookups wait for a disk, they wait side by side.
-    fn get_all(&self, keys: &[&[u8]]) -> Result<Vec<Option<Row>>> {
-        keys.iter().map(|key| self.get(key, Wait::ForDisk)).collect()
+    /// One answer for each key. Where lookups go to a disk, they do so side by side.
+    fn get_all(&self, keys: &[&[u8]], wait: Wait) -> Vec<Result<Option<Row>>> {
+        keys.iter().map(|key| self.get(key, wait)).collect()
     }
 
     /// Newest first.

@@ -113,8 +113,11 @@ impl Checkpoint for Tables {
         find(&self.runs, &encode_key(key), wait)?.map_or(Ok(None), |item| decode_row(&item))
     }
 
-    fn get_all(&self, keys: &[&[u8]]) -> Result<Vec<Option<Row>>> {
-        lanes::map(keys, |key| self.get(key, Wait::ForDisk)).into_iter().collect()
+    fn get_all(&self, keys: &[&[u8]], wait: Wait) -> Vec<Result<Option<Row>>> {
+        match wait {
+            Wait::ForDisk => lanes::map(keys, |key| self.get(key, wait)),
+            _ => lanes::map_without_waiting(keys, |key| self.get(key, wait)),
+        }
     }
 
     fn layers(&self, (from, to): KeyRange<'_>, wait: Wait) -> Vec<Layer<'_>> {

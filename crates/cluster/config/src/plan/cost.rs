@@ -1,119 +1,164 @@
-//! The links and disks that a [`Load`] needs, machine by machine.
+//! Says what links, disks, memory and time a [`Load`] needs, machine by machine.
 
 use std::fmt::{self, Formatter};
 
 use bytesize::ByteSize;
-use paxos::Sharing;
 
+use super::needs::{Load, Needs};
 use crate::{Cluster, Node, Role};
 
-/// What a write with a short key costs besides its record: rows in headers, and a value's key and
-/// seals. With 8 KiB records a cloud acceptor was measured to receive 0.346 of each, not a third.
-const WRITE_OVERHEAD_BYTES: u64 = 300;
+const MONTH_SECONDS: f64 = 30.4 * 86_400.0;
 
-#[derive(Clone, Copy, Debug)]
-pub struct Load {
-    pub writes_per_second: u64,
-    pub record_bytes: u64,
-    /// The size of all current records together.
-    pub live_bytes: u64,
+pub struct Cost<'a> {
+    cluster: &'a Cluster,
+    load: Load,
+    needs: Needs<'a>,
 }
 
-/// Larkspur's peak.
-impl Default for Load {
-    fn default() -> Self {
-        Self { writes_per_second: 40_000, record_bytes: 8192, live_bytes: 2_000_000_000_000 }
+impl<'a> Cost<'a> {
+    pub fn new(cluster: &'a Cluster, load: Load) -> Self {
+        Self { cluster, load, needs: Needs::new(cluster, load) }
+    }
+
+    fn links(&self, f: &mut Formatter) -> fmt::Result {
+        let Load { writes_per_second, record_bytes, .. } = self.load;
+        let (record, sharing) = (size(record_bytes as f64), self.cluster.sharing);
+        writeln!(
+            f,
+            "\nLinks, for a peak of {writes_per_second} writes/s of {record}, by {sharing}"
+        )?;
+        let (rate, shards) = (self.needs.peak_rate(), self.cluster.shards());
+        let dealt = rate * self.needs.share * self.cluster.quorums().acceptors() as f64;
+        let (keepers, held) =
+            (self.cluster.keepers().count() as f64, self.most_shards(Role::Keeper));
+        let copies = shards[0].keepers.len() as f64;
+        if shards.len() == 1 {
+            writeln!(f, "  A keeper receives {}.", flow(rate))?;
+            if self.needs.has_values {
+                let each = flow((dealt + (copies - 1.0) * rate) / copies);
+                writeln!(f, "  It sends {each}, if clients call all keepers evenly.")?;
+            }
+            writeln!(f, "  One that takes every call sends {}.", flow(dealt + rate))?;
+        } else {
+            let leads = (shards.len() as f64 / keepers).ceil();
+            // A keeper passes on the calls for shards that it does not hold.
+            let passed = rate * (shards.len() as f64 - held) / keepers;
+            let sent = |leads| flow(leads * (dealt + (copies - 1.0) * rate) + passed);
+            writeln!(
+                f,
+                "  If keys and clients are spread evenly, the busiest keeper has {held} shards:"
+            )?;
+            writeln!(f, "    it receives {};", flow(held * rate + passed))?;
+            writeln!(f, "    leading {leads} of them, it sends {};", sent(leads))?;
+            writeln!(f, "    leading all, as failures can make it, up to {}.", sent(held))?;
+        }
+        let received = self.most_shards(Role::Acceptor) * self.needs.share * rate;
+        writeln!(f, "  {} receives {}.", self.one(Role::Acceptor), flow(received))?;
+        if !self.needs.has_values {
+            let least = size(self.cluster.tuning.separate_value_bytes as f64);
+            writeln!(
+                f,
+                "  Records under {least} are rewritten with their headers, which can double all traffic."
+            )?;
+        }
+        Ok(())
+    }
+
+    fn providers(&self, f: &mut Formatter) -> fmt::Result {
+        writeln!(f, "\nProviders' traffic, for a mean of {} writes/s", self.load.mean())?;
+        let (received, sent) = self.needs.acceptor_traffic();
+        for zone in self.cluster.zones().iter().filter(|zone| !zone.trusted) {
+            let nodes = self.cluster.nodes().iter().filter(|it| it.zone == zone.name);
+            let seats = nodes.map(|it| self.shards_of(it)).sum::<usize>() as f64;
+            let peak = flow(seats * self.needs.share * self.needs.peak_rate());
+            let [received, sent] = [received, sent].map(|it| size(seats * it * MONTH_SECONDS));
+            writeln!(
+                f,
+                "  {}: {received} in and {sent} out each month, and {peak} at the peak.",
+                zone.name
+            )?;
+        }
+        Ok(())
+    }
+
+    fn machines(&self, f: &mut Formatter) -> fmt::Result {
+        let (needs, reserve) = (&self.needs, self.cluster.tuning.reserve_bytes as f64);
+        writeln!(f, "\nMachines, for {} of live records", size(self.load.live_bytes as f64))?;
+        let held = self.most_shards(Role::Keeper);
+        let disk = size(held * (needs.log_bytes() + needs.index_bytes()) + reserve);
+        let memory = size(needs.keeper_memory(held));
+        writeln!(f, "  {} needs {disk} of disk, and {memory} of memory.", self.one(Role::Keeper))?;
+        let index = size(held * needs.index_bytes() / 2.0);
+        writeln!(f, "  With {index} more memory, no lookup in its index waits for the disk.")?;
+        let disk =
+            size(self.most_shards(Role::Acceptor) * needs.share * needs.log_bytes() + reserve);
+        writeln!(
+            f,
+            "  {} needs {disk} of disk, and under 500 MB of memory.",
+            self.one(Role::Acceptor)
+        )?;
+        let history = size(needs.history_bytes() * self.cluster.shards().len() as f64);
+        let reach = span(needs.history_time());
+        writeln!(f, "  That allows for {history} of history: {reach} at the mean rate.")
+    }
+
+    fn repairs(&self, f: &mut Formatter) -> fmt::Result {
+        let (needs, held) = (&self.needs, self.most_shards(Role::Keeper));
+        writeln!(f, "\nRepairs, with links and disks of {} Mbit/s", self.load.link_megabits)?;
+        let refills = [
+            (Role::Keeper, needs.keeper_refill_time()),
+            (Role::Acceptor, needs.acceptor_refill_time()),
+        ];
+        for (role, time) in refills {
+            let idle = self.most_shards(role) * time;
+            let loaded = span(idle.max(self.cluster.tuning.repair_time.as_secs_f64()));
+            let (node, idle) = (self.one(role), span(idle));
+            writeln!(f, "  {node} is refilled in {idle}, or in up to {loaded} under load.")?;
+        }
+        let serves = span(held * needs.indexing_time());
+        let whole = span(held * needs.rebuild_time(self.cluster.quorums().threshold()));
+        writeln!(
+            f,
+            "  If all keepers are lost, a new one serves after {serves}, and is whole after {whole}."
+        )?;
+        writeln!(f, "  `redeal` takes {}.", span(needs.redeal_time()))
+    }
+
+    fn shards_of(&self, node: &Node) -> usize {
+        self.cluster.shards().iter().filter(|it| it.lists(&node.name)).count()
+    }
+
+    fn most_shards(&self, role: Role) -> f64 {
+        let nodes = self.cluster.nodes().iter().filter(|it| it.role == role);
+        nodes.map(|it| self.shards_of(it)).max().unwrap_or(0) as f64
+    }
+
+    /// As the subject of a sentence.
+    fn one(&self, role: Role) -> String {
+        match (self.cluster.shards().len(), role) {
+            (1, Role::Keeper) => "A keeper".into(),
+            (1, Role::Acceptor) => "An acceptor".into(),
+            _ => format!("The busiest {role}, with {} shards,", self.most_shards(role)),
+        }
     }
 }
 
-pub fn write(cluster: &Cluster, load: Load, f: &mut Formatter) -> fmt::Result {
-    let Load { writes_per_second, record_bytes, live_bytes } = load;
-    let (sharing, quorums, shards) = (cluster.sharing, cluster.quorums(), cluster.shards());
-    let (record, live) = (size(record_bytes as f64), size(live_bytes as f64));
-    writeln!(
-        f,
-        "\nCost of {writes_per_second} writes/s of {record}, with {live} of live records, by {sharing}"
-    )?;
-
-    // Of one shard.
-    let rate = writes_per_second as f64 * (record_bytes + WRITE_OVERHEAD_BYTES) as f64
-        / shards.len() as f64;
-    let log = cluster.tuning.log_to_live_ratio * live_bytes as f64 / shards.len() as f64;
-    let log = log.max(cluster.tuning.log_bytes_floor as f64);
-    let share = match sharing {
-        Sharing::Shamir => 1.0,
-        Sharing::Ssms => 1.0 / quorums.threshold() as f64,
-    };
-    let dealt = rate * share * quorums.acceptors() as f64;
-
-    let shards_of = |node: &Node| shards.iter().filter(|it| it.lists(&node.name)).count();
-    let most = |role| cluster.nodes().iter().filter(|it| it.role == role).map(shards_of).max();
-    let [keeper_shards, acceptor_shards] =
-        [Role::Keeper, Role::Acceptor].map(|it| most(it).unwrap_or(0));
-    let (held, stored) = (keeper_shards as f64, acceptor_shards as f64 * share);
-    if shards.len() == 1 {
-        let (dealt, in_all) = (flow(dealt), flow(dealt + rate));
-        writeln!(f, "  The leader sends the acceptors {dealt}.")?;
-        writeln!(f, "  With the standbys' feed it sends {in_all}, and any keeper may lead.")?;
-        writeln!(f, "  A standby receives {}. A keeper needs {} of disk.", flow(rate), size(log))?;
-    } else {
-        let keepers = cluster.keepers().count();
-        let leads = shards.len().div_ceil(keepers);
-        // Clients call any keeper, which passes nearly all on. A standby may have to relay the feed.
-        let forwarded = rate * shards.len() as f64 / keepers as f64;
-        let sent = |leads: usize| flow(leads as f64 * dealt + held * rate + forwarded);
-        writeln!(
-            f,
-            "  If keys and clients are spread evenly, the busiest keeper has {keeper_shards} shards:"
-        )?;
-        writeln!(
-            f,
-            "    it receives up to {}, and needs {} of disk;",
-            flow(held * rate + forwarded),
-            size(held * log)
-        )?;
-        writeln!(f, "    leading {leads} of them, it sends up to {};", sent(leads))?;
-        writeln!(f, "    leading all, as failures can make it, up to {}.", sent(keeper_shards))?;
+impl fmt::Display for Cost<'_> {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        self.links(f)?;
+        self.providers(f)?;
+        self.machines(f)?;
+        self.repairs(f)?;
+        writeln!(f, "\nThese are extrapolated from smaller clusters, for keys of about 30 bytes.")
     }
-    let acceptor = match shards.len() {
-        1 => "An acceptor".to_owned(),
-        _ => format!("The busiest acceptor, with {acceptor_shards} shards,"),
-    };
-    let (received, disk) = (flow(stored * rate), size(stored * log));
-    writeln!(f, "  {acceptor} receives {received}, and needs {disk} of disk.")?;
-    for zone in cluster.zones().iter().filter(|zone| !zone.trusted) {
-        let count: usize =
-            cluster.nodes().iter().filter(|it| it.zone == zone.name).map(shards_of).sum();
-        writeln!(f, "  The link to {} carries {}.", zone.name, flow(count as f64 * share * rate))?;
-    }
-    let tuning = &cluster.tuning;
-    if record_bytes >= tuning.separate_value_bytes as u64 {
-        writeln!(
-            f,
-            "  Each record is sent once, and padding it adds up to 6%. Only headers are rewritten."
-        )?;
-    } else {
-        let least = size(tuning.separate_value_bytes as f64);
-        writeln!(
-            f,
-            "  Records under {least} are rewritten with their headers, which can double the traffic."
-        )?;
-    }
-    writeln!(f, "  Long keys, history and the index come on top.")?;
-    let bytes = live_bytes as f64 / shards.len() as f64;
-    let soonest = bytes / tuning.catch_up_bytes_per_second as f64;
-    let refill = hours(soonest.max(tuning.repair_time.as_secs_f64()));
-    let redeal = hours(bytes / tuning.redeal_pace().bytes_per_second(bytes as u64) as f64);
-    writeln!(
-        f,
-        "  At the tuning's paces, filling an empty node takes at most {refill}, and `redeal` {redeal}."
-    )
 }
 
-fn hours(seconds: f64) -> String {
+fn span(seconds: f64) -> String {
     match seconds / 60.0 {
-        minutes @ ..90.0 => format!("{:.0} min", minutes.ceil()),
-        minutes => format!("{:.1} h", minutes / 60.0),
+        ..1.5 => format!("{:.0} s", seconds.ceil()),
+        minutes @ ..90.0 => format!("{minutes:.0} min"),
+        minutes @ ..2880.0 => format!("{:.1} h", minutes / 60.0),
+        minutes => format!("{:.1} days", minutes / 1440.0),
     }
 }
 

@@ -1,13 +1,15 @@
 //! A [`Plan`] says in words what a cluster survives and what it costs.
 
 mod cost;
+mod needs;
 
 use std::fmt::{self, Formatter};
 use std::time::Duration;
 
 use itertools::Itertools;
 
-pub use cost::Load;
+use cost::Cost;
+pub use needs::Load;
 
 use crate::{Cluster, Node, Role, Spelling, Zone, rules};
 
@@ -220,6 +222,6 @@ impl fmt::Display for Plan<'_> {
         self.failures(f)?;
         self.secrecy(f)?;
         self.latency(f)?;
-        cost::write(self.cluster, self.load, f)
+        Cost::new(self.cluster, self.load).fmt(f)
     }
 }

@@ -17,15 +17,21 @@ import (
 )
 
 var seeds = flag.Uint64("seeds", 6, "how many sequences of random requests to compare")
+var isLater = flag.Bool("etcd-3.7", false, "allow for where the etcd on the PATH differs from 3.4: in which fault of a transaction it names, and in leaving leases out of keys_only")
 
 const requestsPerSeed = 500
 
 type message interface{ String() string }
 
+type response interface {
+	message
+	GetHeader() *pb.ResponseHeader
+}
+
 // pair is an etcd and a blindlog that have been sent the same requests.
 type pair struct {
-	etcd     pb.KVClient
-	keepers  []pb.KVClient
+	etcd     *clientv3.Client
+	keepers  []*clientv3.Client
 	sent     int
 	revision int64
 	errors   map[string]int // how often each was the answer
@@ -36,12 +42,12 @@ type pair struct {
 
 func startPair(t *testing.T) *pair {
 	etcd := startEtcd(t)
-	p := &pair{etcd: clientv3.RetryKVClient(etcd), errors: map[string]int{}}
+	p := &pair{etcd: etcd, errors: map[string]int{}}
 	p.etcdWatch = pb.NewWatchClient(etcd.ActiveConnection())
 	c := cluster.ForTest(t, cluster.Options{})
 	for _, keeper := range c.Keepers() {
 		client := connect(t, c, keeper)
-		p.keepers = append(p.keepers, clientv3.RetryKVClient(client))
+		p.keepers = append(p.keepers, client)
 		p.keeperWatches = append(p.keeperWatches, pb.NewWatchClient(client.ActiveConnection()))
 	}
 	return p
@@ -54,8 +60,9 @@ func (p *pair) send(t *testing.T, request message) {
 	defer cancel()
 	p.sent++
 	want, revision, err := ask(ctx, p.etcd, request)
-	got, _, _ := ask(ctx, p.keepers[p.sent%len(p.keepers)], request)
-	if got != want {
+	got, _, ours := ask(ctx, p.keepers[p.sent%len(p.keepers)], request)
+	_, isTxn := request.(*pb.TxnRequest)
+	if got != want && !(*isLater && isTxn && err != nil && ours != nil) {
 		t.Fatalf("request %d: %T %.3000s\n    etcd: %.3000s\nblindlog: %.3000s", p.sent, request, request, want, got)
 	}
 	p.revision = max(p.revision, revision)
@@ -63,11 +70,9 @@ func (p *pair) send(t *testing.T, request message) {
 }
 
 // ask returns the whole answer as text, except for what names the server.
-func ask(ctx context.Context, kv pb.KVClient, request message) (answer string, revision int64, err error) {
-	var response interface {
-		message
-		GetHeader() *pb.ResponseHeader
-	}
+func ask(ctx context.Context, client *clientv3.Client, request message) (answer string, revision int64, err error) {
+	kv := clientv3.RetryKVClient(client)
+	var response response
 	switch r := request.(type) {
 	case *pb.RangeRequest:
 		response, err = kv.Range(ctx, r, patient...)
@@ -79,6 +84,8 @@ func ask(ctx context.Context, kv pb.KVClient, request message) (answer string, r
 		response, err = kv.Txn(ctx, r, patient...)
 	case *pb.CompactionRequest:
 		response, err = kv.Compact(ctx, r, patient...)
+	default:
+		response, err = askOfLeases(ctx, clientv3.RetryLeaseClient(client), request)
 	}
 	if err != nil {
 		return err.Error(), 0, err

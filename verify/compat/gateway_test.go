@@ -106,6 +106,13 @@ func TestTheGatewayAnswersAsEtcdsDoes(t *testing.T) {
 			{"v3/kv/txn", `{"compare": [{"key": <a>, "target": "CREATE", "result": "GREATER", "createRevision": "0"}],
 				"success": [{"requestPut": {"key": <c>}}, {"request_range": {"key": <c>}}]}`},
 			{"v3/kv/deleterange", `{"key": <w>, "prev_kv": true}`},
+			{"v3/lease/grant", `{"ID": 7, "TTL": "6000"}`},
+			{"v3/lease/keepalive", `{"ID": "7"}`},
+			{"v3/lock/lock", `{"name": <l>, "lease": 7}`},
+			{"v3/election/leader", `{"name": <l>}`},
+			{"v3/lease/leases", `{}`},
+			{"v3/kv/lease/revoke", `{"ID": 7}`},
+			{"v3/lease/timetolive", `{"ID": 7}`},
 			{"v3/kv/compaction", `{"revision": 3, "physical": true}`},
 			{"v3/kv/range", `{"key": <a>, "revision": 2}`},
 		} {

@@ -13,8 +13,9 @@ const stableSortMax = 12
 
 type generator struct {
 	*rand.Rand
-	keys     [][]byte
-	revision int64 // the newest, so that requests can name revisions near it
+	keys      [][]byte
+	hasLeases bool
+	revision  int64 // the newest, so that requests can name revisions near it
 }
 
 func newGenerator(seed uint64, keys int) *generator {
@@ -106,7 +107,7 @@ func (g *generator) rangeRequest() *pb.RangeRequest {
 	r := &pb.RangeRequest{
 		Revision:          g.sometimesRevision(3),
 		Serializable:      g.oneIn(4),
-		KeysOnly:          g.oneIn(5),
+		KeysOnly:          g.oneIn(5) && !(g.hasLeases && *isLater),
 		CountOnly:         g.oneIn(8),
 		MinModRevision:    g.sometimesRevision(8),
 		MaxModRevision:    g.sometimesRevision(8),
@@ -131,6 +132,8 @@ func (g *generator) put() *pb.PutRequest {
 	}
 	if g.oneIn(40) {
 		r.Lease = 7
+	} else if g.hasLeases && g.oneIn(2) {
+		r.Lease = g.lease()
 	}
 	return r
 }

@@ -42,8 +42,9 @@ pub enum Rejection {
     #[error("blindlog: malformed request")]
     Malformed,
     #[error(
-        "blindlog: the request spans shards, so it cannot be atomic; keep it within one partition, \
-         or make a range `serializable` and free of revisions, to read each shard in turn"
+        "blindlog: the request spans shards, or partitions that could be in different ones; keep it \
+         within one partition, or make a range `serializable` and free of revisions, to read each \
+         shard in turn"
     )]
     SpansShards,
     #[error("blindlog: each shard has revisions of its own, and compacts its history by itself")]
@@ -84,6 +85,17 @@ pub enum Rejection {
     LoadOutOfOrder,
     #[error("blindlog: a large range is being deleted there; try again when that has ended")]
     Deleting,
+    #[error("etcdserver: lease already exists")]
+    LeaseExists,
+    #[error("etcdserver: too large lease TTL")]
+    LeaseTooLong,
+    #[error("blindlog: this lease has as many keys as one revision can delete; use another")]
+    LeaseFull,
+    #[error("etcdserver: permission denied")]
+    LeaseOfAnother,
+    /// The shard needs [a copy](crate::leases) of this lease first.
+    #[error("etcdserver: requested lease not found")]
+    LeaseNotCopied(i64),
 }
 
 impl Rejection {
@@ -92,7 +104,14 @@ impl Rejection {
         use Rejection::*;
         matches!(
             self,
-            NoSpace | ResponseTooLarge | TooManyKeys | Unfinished | TooManyIds | Loading | Deleting
+            NoSpace
+                | ResponseTooLarge
+                | TooManyKeys
+                | Unfinished
+                | TooManyIds
+                | Loading
+                | Deleting
+                | LeaseNotCopied(_)
         )
     }
 }

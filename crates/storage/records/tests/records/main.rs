@@ -1,5 +1,6 @@
 //! The record store on the real store: its index, segments, executor and cleaning.
 
+mod audit_trail;
 mod backup_note;
 mod branches;
 mod costs;
@@ -8,6 +9,7 @@ mod deletion;
 mod erasure;
 mod history;
 mod ids;
+mod leases;
 mod limits;
 mod load;
 mod model;

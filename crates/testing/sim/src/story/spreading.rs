@@ -159,6 +159,8 @@ impl Story {
     /// The bytes that each of the first three keepers sends, for each that is saved at `keepers`.
     fn sent_for_each_saved(&mut self, keepers: &[KeeperId], duration: Duration) -> [f64; 3] {
         let nodes = [0, 1, 2].map(|id| Node::Keeper(KeeperId(id)));
+        // Any jitter would let Appends overtake each other on an uplink, and be sent again.
+        self.world.cx.scenario.latency = Duration::ZERO;
         self.world.cx.network.uplinks = nodes.map(|it| (it, Uplink::default())).into();
         let saved = (self.save_at(keepers, duration) * RECORD_BYTES) as f64;
         nodes.map(|it| self.world.cx.network.uplinks[&it].carried_bytes as f64 / saved)

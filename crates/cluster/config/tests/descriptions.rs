@@ -41,9 +41,9 @@ fn with_shards_a_provider_may_have_many_hosts_and_still_two_numbers() {
     for line in [
         "Stratus has seen 2 of the shares",
         "Without provider-b it keeps running.",
-        "The link to provider-b carries 226.5 MB/s",
+        "each month, and 226.5 MB/s",
         "The busiest acceptor, with 6 shards, receives 113.2 MB/s",
-        "leading 2 of them, it sends up to 717.1 MB/s",
+        "leading 2 of them, it sends 490.6 MB/s",
     ] {
         assert!(plan.contains(line), "{line}:\n{plan}");
     }

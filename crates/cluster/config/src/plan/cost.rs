@@ -116,10 +116,11 @@ impl<'a> Cost<'a> {
             writeln!(f, "  {node} is refilled in {idle}, or in up to {loaded} under load.")?;
         }
         let serves = span(held * needs.indexing_time());
-        let whole = span(held * needs.rebuild_time(self.cluster.quorums().threshold()));
+        let others = self.cluster.shards()[0].keepers.len() - 1;
+        let whole = span(held * needs.rebuild_time(self.cluster.quorums().threshold(), others));
         writeln!(
             f,
-            "  If all keepers are lost, a new one serves after {serves}, and is whole after {whole}."
+            "  If all keepers are lost, new ones serve after {serves}, and are whole after {whole}."
         )?;
         writeln!(f, "  `redeal` takes {}.", span(needs.redeal_time()))
     }

@@ -142,9 +142,11 @@ impl<'a> Needs<'a> {
         self.versions() * (in_headers / self.link_rate()).max(1.0 / INDEXING_RATE)
     }
 
-    /// Until it has every value too. It reads a `threshold` of shares of each.
-    pub fn rebuild_time(&self, threshold: usize) -> f64 {
-        let values = self.copying_time(self.share * threshold as f64, REBUILD_RATE);
+    /// Until all keepers have every value. The first reads a `threshold` of shares of each, and
+    /// meanwhile sends it to the `others`.
+    pub fn rebuild_time(&self, threshold: usize, others: usize) -> f64 {
+        let on_link = (self.share * threshold as f64).max(others as f64);
+        let values = self.copying_time(on_link, REBUILD_RATE);
         self.indexing_time() + self.if_values(values)
     }
 

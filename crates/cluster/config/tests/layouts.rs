@@ -228,9 +228,23 @@ fn the_plan_for_larkspur() {
     assert_eq!(plan(&[]), include_str!("larkspur-plan.txt"));
 }
 
+/// Ten machines took 31, 10, 2 and 56 s. See `journal/plan.md`.
+#[test]
+fn a_plan_foretells_the_repairs_that_were_measured() {
+    let load = Load { live_bytes: 200_000 * 8192, link_megabits: 500, ..Load::default() };
+    let load = Load { mean_writes_per_second: Some(0), ..load };
+    assert_says(
+        &Plan::new(&parse(&edited(&[])), load).to_string(),
+        &["keeper is refilled in 31 s", "acceptor is refilled in 11 s", "whole after 61 s"],
+    );
+}
+
 #[test]
 fn a_plan_follows_the_layout() {
-    assert_says(&plan(&[("\"ssms\"", "\"shamir\"")]), &["acceptors 2.4 GB/s", "4.0 TB of disk."]);
+    assert_says(
+        &plan(&[("\"ssms\"", "\"shamir\"")]),
+        &["every call sends 2.7 GB/s", "An acceptor needs 4.1 TB of disk"],
+    );
 
     let one_site = plan(&[("zone = \"site-b\"", "zone = \"site-a\"")]);
     assert_says(&one_site, &["Without site-a it WAITS: no keeper is left"]);

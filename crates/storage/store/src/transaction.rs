@@ -148,6 +148,15 @@ impl Transaction {
         footprint
     }
 
+    /// Puts a key that has no row. Its body stays in the header whatever its size, and so is dealt
+    /// afresh by every pass.
+    pub fn insert_inline(&mut self, key: &[u8], head: &[u8], body: Bytes) -> Footprint {
+        let row = Row::in_memory(head, body);
+        let footprint = row.footprint(key);
+        self.write(key, Some(row), Some(Footprint::default()));
+        footprint
+    }
+
     /// False for a body that was sealed for another kind of cluster, or under another key, and for
     /// one that would have to be opened and does not.
     pub fn takes(&self, body: &Payload) -> bool {

@@ -28,6 +28,10 @@ pub const FILTER: u8 = b'A';
 pub const GIVE_UP: u8 = b'A';
 pub const EXTENT: &[u8] = &[APPEND];
 
+/// A value is dealt afresh only by `redeal`. So the small pages of a small trail stay in their headers,
+/// or a cluster whose records are all small or new would need that for the trail's sake.
+const INLINE_PAGE_BYTES_MAX: usize = 32 << 10;
+const INLINE_TRAIL_BYTES_MAX: u64 = 16 << 20;
 const DROPPED_AT_ONCE: usize = 256;
 /// An idle shard saves its time so often in one `audit_age`.
 const AGEING_STEPS: u32 = 64;
@@ -122,7 +126,13 @@ impl Ledger {
         for (kind, head, body) in [(APPEND, &head[..], page), (FILTER, &[], filter)] {
             if !body.is_empty() {
                 let (key, body) = (row_key(kind, end), command.slice_ref(body));
-                extent.bytes += tx.replace(&key, Footprint::default(), head, body).bytes() as u64;
+                let is_small =
+                    body.len() <= INLINE_PAGE_BYTES_MAX && extent.bytes <= INLINE_TRAIL_BYTES_MAX;
+                let footprint = match is_small {
+                    true => tx.insert_inline(&key, head, body),
+                    false => tx.replace(&key, Footprint::default(), head, body),
+                };
+                extent.bytes += footprint.bytes() as u64;
             }
         }
         Extent { end: end + 1, link: digest_of(&head), ..extent }.save(tx);

@@ -4,6 +4,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
 
+use etcd_proto::request_op::Request::RequestPut;
+use etcd_proto::{PutRequest, RequestOp, TxnRequest};
 use paxos::{Address, Fragment};
 use rustix::process::Signal;
 use segments::RealDisk;
@@ -211,8 +213,17 @@ fn the_audit_trail_is_salvaged_and_a_page_that_is_beyond_saving_is_named() {
     let mut dev = lost.dev("");
     lost.signal(&["acceptor-1", "acceptor-2"], Signal::KILL);
     // Its page is the first value.
-    lost.run("bench --rate 2000 --duration 1s --warm-up 0s --records 2000 --value-size 100")
-        .unwrap();
+    let put = |_| {
+        let key = Vec::from_iter((0..250).map(|_| rand::random::<u8>())).into();
+        RequestOp { request: Some(RequestPut(PutRequest { key, ..Default::default() })) }
+    };
+    let [success, failure] = [(); 2].map(|()| (0..100).map(put).collect());
+    let saved = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let cluster =
+            transfer::Source::of_cluster(&config::Cluster::load(lost.path("cluster.toml"))?)?;
+        cluster.transact(TxnRequest { compare: Vec::new(), success, failure }).await
+    });
+    assert!(saved.unwrap());
     lost.run("audit --verify").unwrap();
     lost.etcdctl("put later 1").unwrap();
     lost.run("audit --verify").unwrap();

@@ -120,6 +120,11 @@ impl Site {
         command
     }
 
+    /// Afterwards nothing is written to the log until some seconds after the next call.
+    pub fn flush_trail(&self) {
+        self.run("audit --verify").unwrap();
+    }
+
     pub fn status(&self) -> Value {
         serde_json::from_str(&self.run("status --json").unwrap()).unwrap()
     }

@@ -113,6 +113,7 @@ fn one_provider_with_four_machines_forges_no_record() {
     let newcomers = ["acceptor-3x", "acceptor-4x"].map(|name| site.serve(name));
     site.run("rebalance").unwrap();
     site.etcdctl("put patient/7 allergic-to-penicillin").unwrap();
+    site.flush_trail();
     std::thread::sleep(std::time::Duration::from_secs(1));
     site.signal(&["keeper-a1", "keeper-a2", "keeper-b1"], Signal::KILL);
     dev.stop(Signal::TERM);

@@ -54,6 +54,7 @@ fn rot_fragment(site: &Site, nth: usize) {
 
 pub fn await_trim_and_calm(site: &Site) {
     eventually("a trimmed log that every acceptor holds in full", || {
+        site.flush_trail();
         let status = site.status();
         let nodes = status["nodes"].as_array().unwrap();
         let Some(leader) = nodes.iter().find(|node| node["state"] == "leader") else {

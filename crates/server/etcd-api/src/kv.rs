@@ -42,6 +42,9 @@ impl Api {
                 (Ok(shard), Request::Range(RangeRequest { serializable: true, ..range }))
             }
             (request @ Request::Compact(_), Some(shard)) => (Ok(shard), request),
+            (request @ Request::Txn(_), Some(shard)) if self.is_all_in(shard, &request) => {
+                (Ok(shard), request)
+            }
             // Boxed, here and below, so that every call's task need not have room for what is rare.
             (Request::Range(range), _) if range.serializable => {
                 return Box::pin(self.serializable(range, permit, quota, terms, meter)).await;
@@ -125,8 +128,7 @@ impl Api {
             }
         }
         let mut surveys = 0;
-        let deleted_from =
-            if let Request::DeleteRange(it) = &request { Some(it.key.clone()) } else { None };
+        let is_delete = matches!(request, Request::DeleteRange(_));
         loop {
             let seal = |request: Request| {
                 Command::on_connection(quota.number, quota.client, permit.version, |body| {
@@ -167,15 +169,20 @@ impl Api {
                     room = Some(quota.write_responses.take(response_bytes_max).await?);
                 }
                 Some(Err(Rejection::Unfinished)) if surveys < SURVEYS_MAX => surveys += 1,
+                Some(Err(Rejection::LeaseNotCopied(id))) => {
+                    request = Request::decode(command.body()).map_err(errors::rejected)?;
+                    if !Box::pin(self.copy_leases(shard, quota.client, &request, id)).await? {
+                        return Ok(Err(Rejection::LeaseNotFound));
+                    }
+                }
                 Some(Err(Rejection::Deleting)) => self.pause_for_deletion().await?,
                 Some(Err(rejection)) => return Ok(Err(rejection)),
-                Some(Ok(response)) => {
-                    return match deleted_from.filter(|_| records::is_unfinished_delete(&response)) {
-                        Some(key) => {
-                            Box::pin(self.await_deletion(shard, key, response, quota)).await.map(Ok)
-                        }
-                        None => Ok(Ok(Answer { shard, response, room })),
-                    };
+                Some(Ok(mut response)) => {
+                    if is_delete && records::is_unfinished_delete(&response) {
+                        response =
+                            Box::pin(self.await_deletion(shard, quota.client, response)).await?;
+                    }
+                    return Ok(Ok(Answer { shard, response, room }));
                 }
                 None => {}
             }

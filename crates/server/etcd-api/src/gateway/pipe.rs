@@ -53,7 +53,8 @@ impl Gateway {
         requests: Bytes,
     ) -> Result<impl Stream<Item = Result<(Bytes, Grant), Status>> + use<>, Status> {
         let unread = self.connection.quota.unread(CALL_WINDOW_BYTES)?;
-        let head = Request::post(format!("http://gateway/etcdserverpb.{method}"));
+        let package = if method.contains('.') { "" } else { "etcdserverpb." };
+        let head = Request::post(format!("http://gateway/{package}{method}"));
         let head = head.header(CONTENT_TYPE, "application/grpc").header(TE, "trailers");
         let mut head = head.body(()).expect("the headers are constant");
         head.headers_mut().extend(metadata);

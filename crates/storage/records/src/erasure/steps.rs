@@ -21,7 +21,8 @@ const CURSORS: &[u8] = b"ew";
 
 /// A few milliseconds' work.
 const STEP_ROWS: usize = 1024;
-const STEP_KEY_BYTES: usize = 256 << 10;
+/// So that a step fits on a nearly full disk.
+const STEP_KEY_BYTES: usize = 32 << 10;
 /// A watcher that lags by more than this is cancelled, and must list its keys again.
 const WATCHERS_GRACE_MS: u64 = 1000;
 /// An acceptor purges trimmed shares once the trim point has rested for 10 s.
@@ -172,11 +173,7 @@ impl Step<'_> {
             }
             Ok(writing.finish())
         });
-        match deleted {
-            Ok(_) => Ok(next),
-            Err(Failure::Fault(fault)) => Err(fault),
-            Err(Failure::Rejected(rejection)) => unreachable!("a step is bounded: {rejection}"),
-        }
+        deleted.map(|_| next).map_err(Failure::into_fault)
     }
 
     fn save(&mut self, erasure: &Erasure) {

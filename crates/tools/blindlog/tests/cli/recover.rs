@@ -222,7 +222,9 @@ fn the_audit_trail_is_salvaged_and_a_page_that_is_beyond_saving_is_named() {
     let saved = tokio::runtime::Runtime::new().unwrap().block_on(async {
         let cluster =
             transfer::Source::of_cluster(&config::Cluster::load(lost.path("cluster.toml"))?)?;
-        cluster.transact(TxnRequest { compare: Vec::new(), success, failure }).await
+        cluster
+            .transact(Default::default(), TxnRequest { compare: Vec::new(), success, failure })
+            .await
     });
     assert!(saved.unwrap());
     lost.run("audit --verify").unwrap();

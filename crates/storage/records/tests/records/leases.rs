@@ -101,6 +101,22 @@ fn no_lease_ends_early_whatever_clocks_stalls_and_leaders_do() {
 }
 
 #[test]
+fn a_renewal_counts_from_its_arrival_though_the_clock_was_read_before_a_stall() {
+    let mut rig = Rig::new(FOREVER);
+    rig.call(grant(1, 3)).unwrap();
+    rig.write(leased("a", 1)).unwrap();
+    rig.idle_for(3 * SECOND);
+    rig.call(renew(1, "ward")).unwrap();
+    // This time had passed before the renewal was sent.
+    rig.since_last_run = Some(10 * SECOND);
+    rig.execute(Vec::new());
+    rig.idle_for(3 * SECOND);
+    assert!(rig.has("a"));
+    rig.idle_for(TURN);
+    assert!(!rig.has("a"));
+}
+
+#[test]
 fn a_long_lease_ends_though_leaders_change_and_an_outage_does_not_count() {
     let mut rig = Rig::new(FOREVER);
     rig.call(grant(1, 60)).unwrap();

@@ -1,5 +1,7 @@
 # Why writers waited for a compactor that was not busy
 
+The head start has since become part of [one rule](cleaning-in-the-troughs.md) in `values/compactor.rs`.
+
 ## The problem
 
 At its limit in memory the leader waited for cleaning 38 to 53% of the time, while the maintainer, which compacts, was busy only 73 to 76%.

@@ -19,6 +19,9 @@
 - [value-separation-measured](../value-separation-measured.md): its six targets against the running cluster, the size of a value, and which pacing still pays.
 - [whole-batches](../whole-batches.md): the rival to that, built and measured, and what each design leaks.
 - [cleaning](../cleaning.md): when to rewrite the log, and how fast.
+- [cleaning-in-the-troughs](../cleaning-in-the-troughs.md): one rule for when and how fast to compact, and what one shared disk then carries.
+- [cleaning-from-the-cache](../cleaning-from-the-cache.md): fewer reads and discards under a lasting load.
+- [a-quicker-rebuild](../a-quicker-rebuild.md): writing a refill on four threads, and a census whose rounds do not grow.
 - [oldest-or-emptiest](../oldest-or-emptiest.md): which part of the log to clean first.
 - [head-start](../head-start.md): keeping trimmed log for a standby that starts over, in memory and not on disk.
 - [size](../size.md): memory and restart time as the data grows.

@@ -170,3 +170,25 @@ fn a_log_that_starts_over_does_not_inherit_entries_from_a_file_of_the_same_seria
     append(&mut open(), 6);
     assert_eq!(open().span(), 0..6);
 }
+
+#[test]
+fn only_files_that_will_be_reread_and_fit_in_memory_are_written_through_the_cache() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = RealDisk::open(folder.path()).unwrap();
+    // A file system may have no direct writes at all.
+    let lacks_direct = disk.open_to_write("other").unwrap().is_cached();
+    for (fill, folder_bytes) in (1..).zip([Some(1), Some(u64::MAX), Some(1), None, Some(1)]) {
+        disk.expect_to_reread(folder_bytes);
+        let file = disk.create("file", 8192).unwrap();
+        assert_eq!(file.is_cached(), folder_bytes == Some(1) || lacks_direct);
+        file.write_at(0, &[fill; 8192]).and_then(|()| file.write_back(0..8192)).unwrap();
+        assert_eq!(file.read_at(0, 8192).unwrap(), [fill; 8192]);
+        for (offset, length, found) in
+            [(0, 8192, 8192), (4090, 10, 10), (8000, 500, 192), (9000, 5, 0)]
+        {
+            assert_eq!(file.read_from_device(offset, length).unwrap(), vec![fill; found]);
+        }
+        drop(file);
+        disk.retire("file").unwrap();
+    }
+}

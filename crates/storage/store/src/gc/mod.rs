@@ -15,13 +15,13 @@ mod ceiling;
 mod census;
 mod collector;
 mod forecast;
-mod head_start;
 mod inventory;
 mod job;
 mod live;
 mod live_file;
 mod pacer;
 mod recount;
+mod refill_writer;
 mod rewriter;
 mod scanner;
 

@@ -91,6 +91,8 @@ An independent reading could not lose a write, and found one stall. A leader tha
 
 - **The model at first never committed a slot on six local votes.** It sends shares one at a time, so the sixth always carried the word that five had theirs. A property that must be *reached* showed that.
   Its cure then made up watermarks that no leader could sign, and one walk in 3,000 stalled on those.
+- **Recovery took the highest watermarks by `end` first.** The model's liars may show any pair of ends that a term passed through, and with a higher `end` they hid a higher `firm_end`. Two walks lost a slot that way.
+  A real leader signs no such pair, since both ends only rise. Recovery now takes each end by itself, and does not rest on that.
 - **No random seed had zones.** Only a few scripts did. Three in four now have a site, and about a third commit a local slot.
 - **A fed standby could fall behind for good** with tiny files. While there is log to trim, a write takes one step, and each step waited 20 ms to gather anew. One seed was traced to this, and two more looked the same.
 - **A newcomer was named for a forgery.** Relayed scores were kept by position, and verified after the position had changed hands.

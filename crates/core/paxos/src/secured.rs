@@ -26,6 +26,11 @@ impl Secured {
     pub const fn firmly(end: Slot) -> Self {
         Self { end, firm_end: end }
     }
+
+    /// Takes the later of each end.
+    pub fn merge(&mut self, other: Self) {
+        (self.end, self.firm_end) = (self.end.max(other.end), self.firm_end.max(other.firm_end));
+    }
 }
 
 // One variable-length integer. If all is firm it has the bytes of one `Slot`, so the watermarks that

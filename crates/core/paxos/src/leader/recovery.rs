@@ -417,7 +417,7 @@ impl Notes {
         }
         // An honest acceptor shows them together with the opening of their term.
         if watermarks.ballot == self.opening.ballot {
-            self.secured = self.secured.max(Some(watermarks.secured));
+            self.secured.get_or_insert_default().merge(watermarks.secured);
         }
         self.committed = self.committed.max(watermarks.committed);
         self.learn_trim(watermarks.trim.max(opening.recovered.start()));

@@ -31,9 +31,8 @@ impl Leader {
 
     /// Keepers' copies secure these slots, so they can commit in one round trip. Any others take
     /// two: one for their shares, and one for the word that a quorum has those.
-    pub fn back_up(&mut self, Secured { end, firm_end }: Secured) {
-        self.backed_up.end = self.backed_up.end.max(end);
-        self.backed_up.firm_end = self.backed_up.firm_end.max(firm_end);
+    pub fn back_up(&mut self, secured: Secured) {
+        self.backed_up.merge(secured);
     }
 
     /// See [`Watermarks::secured`].

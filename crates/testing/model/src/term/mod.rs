@@ -276,6 +276,7 @@ impl Term {
         if let Request::Accept(_, accept) = &mut request
             && (by_copies(Standbys::Remote)..by_copies(Standbys::Any)).contains(&slot)
             && slot >= self.leader.committed()
+            && !self.setup.lacks(Rule::Zones)
             && self.leader.ballot().number <= self.setup.size.terms
         {
             let mut watermarks = *accept.watermarks.unverified();

@@ -54,6 +54,8 @@ When a waiting call is cancelled, etcd deletes its key, even if a second call wi
 
 - Random requests with leases got etcd 3.4.23's answers and events at the first run. Against 3.7.5, 24 of 1,500 differed, in two ways: it leaves the lease out of a `keys_only` range, and it
   names the first fault of a transaction where 3.4 names a put's first. With `-etcd-3.7` allowing for those, 7,500 agreed.
-- Kubernetes 1.37's storage tests run unchanged, with a stand-in for etcd's `embed` package (`verify/kubernetes`).
+- Kubernetes 1.37's storage tests run unchanged, with a stand-in for etcd's `embed` package (`verify/kubernetes`). All 70 passed on one shard. On four, 69 did: `TestCompact`
+  allows a first write 100 ms, and missed that on a crowded machine. It passed in a second run, which was stopped after 64. kube-apiserver 1.34 served through each keeper's death, on one shard and on four.
+- What leases cost the main job was not measured: runs on a crowded machine differed more among themselves than the builds could.
 - Two rounds of the campaign with `-leases`, 35 faults in all, ended no lease early.
 - The seeded test did not notice when the 300 ms were removed, since its long gaps made every lease late. A directed test now does.

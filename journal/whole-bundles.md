@@ -24,6 +24,25 @@ What broke at that size:
 
 The check for duplicate keys, the order of the write set and the pages of a watch were linear already.
 
+## What other clients feel
+
+`go test ./applications -run Timing -timing -v`, with the `larkspur` delays. All ten nodes shared four cores of a machine with a load of 180, so these are upper bounds. No quiet run was made.
+
+| request | it took, ms | another client's slowest put, ms |
+|---|--:|--:|
+| 300 guarded puts of 1,500 bytes | 111; 73; 66 | 63; 44; 89 |
+| 3,000 of them | 282; 233; 193 | 164; 151; 92 |
+| 10,000 of 800 bytes | 546; 377; 426 | 353; 189; 173 |
+| 10,000 in 32 MiB | 1,468; 1,273; 1,131 | 659; 610; 783 |
+| A delete of 10,000 | 233 | 82 |
+| Of 200,000, at one revision | 1,953 | 1,206 |
+| Of a million, in pieces | 18,154 | 415 |
+
+So the aim of delaying nobody is missed for the largest bundles: a slot's bytes are ahead of every later write, on each link and disk. The cure would be to store the values in
+slots of their own first, and let the transaction name them. That was not built. It needs a value to pass from one row to another, and would not help with records under 1 KiB, which are 70% of real ones.
+
+A call's HTTP/2 window is 128 KiB, so by arithmetic a client 20 ms away needs 5 s to send 32 MiB.
+
 ## Large deletes
 
 | option | why not |

@@ -110,20 +110,22 @@ fn a_write_that_reaches_the_leader_after_a_holder_has_left_is_sealed_afresh() {
     story.expect_waits_below(&[origin], 1500 * MS);
 }
 
+/// The executor is slower than the whole change, which begins, or gets its newcomer, at any moment of a run.
 #[test]
 fn a_holder_does_not_leave_while_values_that_it_was_sent_are_being_executed() {
-    let (mut story, [leader, origin, _]) = busy(Seating::Moving);
-    story.world.replace(acceptor(3), acceptor(10));
-    while story.world.cx.oracle.memberships.applied == 0 {
+    for (is_newcomer_late, delay) in [(false, 0), (false, 100), (true, 0), (true, 100)] {
+        let (mut story, [leader, origin, _]) = busy(Seating::Moving);
+        let slow_lane = Some((Lane::Executor, 200 * MS));
+        story.world.keepers[usize::from(leader.0)].machine.slow_disk.lane = slow_lane;
+        if is_newcomer_late {
+            story.world.acceptors[9].machine.paused_until = story.world.cx.now + 800 * MS;
+        }
+        story.trickle(origin, delay * MS);
+        story.world.replace(acceptor(3), acceptor(10));
         story.world.repeat_the_proposal();
-        story.save_at(&[origin], PAUSE);
+        story.trickle(origin, 1400 * MS);
+        story.settle();
     }
-    let slow_lane = Some((Lane::Executor, 300 * MS));
-    story.world.keepers[usize::from(leader.0)].machine.slow_disk.lane = slow_lane;
-    story.save_at(&[origin], 40 * MS);
-    story.world.keepers[usize::from(leader.0)].machine.slow_disk.lane = None;
-    story.settle();
-    story.expect_waits_below(&[origin], 1000 * MS);
 }
 
 /// Each keeper takes enough to spread it. The leader comes first.
@@ -154,6 +156,14 @@ impl Story {
             self.wait(PAUSE);
         }
         rounds * keepers.len()
+    }
+
+    /// Bursts that are just large enough to be spread.
+    fn trickle(&mut self, at: KeeperId, duration: Duration) {
+        for _ in 0..duration.as_millis() / 50 {
+            (0..3).for_each(|_| self.save(at));
+            self.wait(50 * MS);
+        }
     }
 
     /// The bytes that each of the first three keepers sends, for each that is saved at `keepers`.

@@ -2,14 +2,17 @@
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");
-    let descriptors =
-        protox::compile(["etcd.proto", "audit.proto", "erase.proto", "load.proto"], ["proto"])?;
+    let etcds = ["etcd.proto", "election.proto", "lease.proto"];
+    let descriptors = protox::compile(
+        etcds.iter().chain(&["audit.proto", "erase.proto", "load.proto"]),
+        ["proto"],
+    )?;
     // As etcd's gateway reads and writes it.
-    pbjson_build::Builder::new()
-        .register_file_descriptor(descriptors.file[0].clone())
-        .preserve_proto_field_names()
-        .ignore_unknown_fields()
-        .build(&[".etcdserverpb"])?;
+    let mut json = pbjson_build::Builder::new();
+    for file in descriptors.file.iter().filter(|it| etcds.contains(&it.name())) {
+        json.register_file_descriptor(file.clone());
+    }
+    json.preserve_proto_field_names().ignore_unknown_fields().build(&[".etcdserverpb"])?;
     tonic_prost_build::configure()
         .bytes(".")
         .skip_debug(["."])

@@ -17,9 +17,11 @@ use trail::{Action, Keys, Touch};
 use crate::answer::Answer;
 use crate::audit::{self, User};
 use crate::cork::Progress;
+use crate::elections::{Election, ElectionMethod};
 use crate::grpc::{self, Incoming, MESSAGE_BYTES_MAX, Responder, decode};
 use crate::inflow::Inflow;
 use crate::keepalive::Keepalive;
+use crate::leases::LeaseMethod;
 use crate::metadata::{Metadata, Terms};
 use crate::metering;
 use crate::not_grpc::{self, Fault};
@@ -63,6 +65,7 @@ type Decoder = fn(Bytes) -> Result<records::Request, Status>;
 enum Method {
     Kv(Decoder),
     Cluster(Question),
+    Election(ElectionMethod),
 }
 
 /// The audit trail has these names.
@@ -73,6 +76,7 @@ enum Question {
     Status,
     MoveLeader,
     Load,
+    Lease(LeaseMethod),
     Erase,
     Erasures,
     Flush,
@@ -133,8 +137,10 @@ impl Connection {
         }
         let _entry = self.tables.entry();
         let is_watch = call.uri().path() == "/etcdserverpb.Watch/Watch";
+        let is_renewal = call.uri().path() == "/etcdserverpb.Lease/LeaseKeepAlive";
         let reads_status = Fault::reads_status(&call);
-        let unknown = (!reads_status && !is_watch).then(|| Method::at(call.uri().path()).err());
+        let unknown = (!reads_status && !is_watch && !is_renewal)
+            .then(|| Method::at(call.uri().path()).err());
         let unknown = unknown.flatten();
         if let Some(fault) = Fault::of(&call).or(unknown.as_ref().map(|_| Fault::Path)) {
             let room = self.quota.call(0).filter(|_| call.method() != http::Method::HEAD);
@@ -142,13 +148,16 @@ impl Connection {
             let Some(_room) = self.quota.call(header_bytes(&call)) else { return };
             return Box::pin(not_grpc::drain(Inflow::new(call.into_body()))).await;
         }
-        if is_watch {
+        if is_watch || is_renewal {
             // Here, so that calls which are reset at once cannot pile up for another thread.
             let Some(room) = self.quota.watch_call() else {
                 // With any other code, a stock client would end its watches for good.
                 let refusal = "blindlog: this keeper has no room for more calls with watches";
                 return grpc::fail(to, Status::unavailable(refusal));
             };
+            if is_renewal {
+                return Box::pin(self.keep_leases_alive(call.into_body(), to, room)).await;
+            }
             // Its watches are tasks of their own, and would not follow it to another thread.
             let thread = self.place.own_thread().clone();
             return drop(thread.spawn(Box::pin(watch::serve(self, call, to, room))));
@@ -161,6 +170,10 @@ impl Connection {
         };
         if call.uri().path() == "/etcdserverpb.KV/RangeStream" {
             return Box::pin(self.clone().stream_range(call, to, meter)).await;
+        }
+        if call.uri().path() == "/v3electionpb.Election/Observe" {
+            let election = Election::new(self.clone(), Metadata::of(call.headers()));
+            return Box::pin(election.observe(call, to)).await;
         }
         let answer = tokio::select! {
             biased;
@@ -223,6 +236,9 @@ impl Connection {
             }
             Method::Kv(decode) => self.kv(decode, message, &metadata, meter).await,
             // Boxed, so that every other call's task need not have room for it.
+            Method::Election(method) => {
+                Box::pin(Election::new(self.clone(), metadata).answer(method, message)).await
+            }
             Method::Cluster(question) => {
                 Box::pin(self.describe(question, message, &metadata.user)).await
             }
@@ -279,7 +295,7 @@ impl Connection {
         api.closing.unless_late(arrival, || false).await
     }
 
-    async fn kv(
+    pub async fn kv(
         &self,
         decode: Decoder,
         message: Bytes,
@@ -330,7 +346,10 @@ impl Connection {
         user: &User,
     ) -> Result<Answer, Status> {
         use etcd_proto::load_request::Step;
-        let method = format!("{question:?}");
+        let method = match question {
+            Question::Lease(method) => format!("Lease{method:?}"),
+            _ => format!("{question:?}"),
+        };
         let audit = |keys: Option<Keys>| {
             self.audit(&method, user, keys.map(|it| Touch::new(Action::Administer, it)))
         };
@@ -339,7 +358,9 @@ impl Connection {
                 let request: etcd_proto::EraseRequest = decode(message.clone())?;
                 Some(audit(Some(Keys::under(&request.prefix))))
             }
-            Question::MoveLeader => Some(audit(None)),
+            Question::MoveLeader | Question::Lease(LeaseMethod::Grant | LeaseMethod::Revoke) => {
+                Some(audit(None))
+            }
             Question::Load => match decode::<etcd_proto::LoadRequest>(message.clone())?.step {
                 Some(Step::Begin(_) | Step::Finish(_)) => Some(audit(None)),
                 Some(Step::Read(range)) => {
@@ -372,6 +393,7 @@ impl Connection {
                 let alarms = api.alarm(decode(message)?, quota).await;
                 api.gate.check_again(caller, Need::Admission).and(alarms)
             }
+            Question::Lease(method) => self.lease(method, message, user).await,
             Question::Load => {
                 let request: etcd_proto::LoadRequest = decode(message)?;
                 api.administer(request.shard, caller, quota).await?.load(request).await
@@ -428,7 +450,7 @@ pub fn header_bytes(call: &http::Request<RecvStream>) -> usize {
 
 impl Method {
     fn at(path: &str) -> Result<Self, Status> {
-        Ok(match path.strip_prefix("/etcdserverpb.").unwrap_or_default() {
+        Ok(match path.strip_prefix("/etcdserverpb.").unwrap_or(path) {
             "KV/Range" => Self::Kv(|message| decode(message).map(Range)),
             "KV/Put" => Self::Kv(|message| decode(message).map(Put)),
             "KV/DeleteRange" => Self::Kv(|message| decode(message).map(DeleteRange)),
@@ -437,9 +459,19 @@ impl Method {
             "Cluster/MemberList" => Self::Cluster(Question::MemberList),
             "Maintenance/Alarm" => Self::Cluster(Question::Alarm),
             "Maintenance/Status" => Self::Cluster(Question::Status),
+            "Lease/LeaseGrant" => Self::Cluster(Question::Lease(LeaseMethod::Grant)),
+            "Lease/LeaseRevoke" => Self::Cluster(Question::Lease(LeaseMethod::Revoke)),
+            "Lease/LeaseTimeToLive" => Self::Cluster(Question::Lease(LeaseMethod::TimeToLive)),
+            "Lease/LeaseLeases" => Self::Cluster(Question::Lease(LeaseMethod::Leases)),
             "Eraser/Erase" => Self::Cluster(Question::Erase),
             "Eraser/List" => Self::Cluster(Question::Erasures),
             "Maintenance/MoveLeader" => Self::Cluster(Question::MoveLeader),
+            "/v3lockpb.Lock/Lock" => Self::Election(ElectionMethod::Lock),
+            "/v3lockpb.Lock/Unlock" => Self::Election(ElectionMethod::Unlock),
+            "/v3electionpb.Election/Campaign" => Self::Election(ElectionMethod::Campaign),
+            "/v3electionpb.Election/Proclaim" => Self::Election(ElectionMethod::Proclaim),
+            "/v3electionpb.Election/Leader" => Self::Election(ElectionMethod::Leader),
+            "/v3electionpb.Election/Resign" => Self::Election(ElectionMethod::Resign),
             "Trail/Flush" => Self::Cluster(Question::Flush),
             "Trail/Search" => Self::Cluster(Question::Search),
             "Loader/Load" => Self::Cluster(Question::Load),

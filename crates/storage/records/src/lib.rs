@@ -17,6 +17,7 @@ mod deletion;
 mod erasure;
 mod history;
 mod ids;
+pub mod leases;
 mod load;
 mod lost;
 mod merge;
@@ -49,7 +50,7 @@ pub use branch::{
 };
 pub use chunk::{Chunk, last_chunk, read_chunk, read_loaded};
 pub use counts::derive;
-pub use deletion::is_unfinished_delete;
+pub use deletion::{finish_delete, is_unfinished_delete};
 pub use erasure::{ERASED_PREFIX_BYTES_MAX, erase_command, list_erasures, prefix_end};
 pub use history::History;
 pub use ids::{ID_BYTES_MAX, IdLimits, RequestId};
@@ -66,6 +67,7 @@ pub use sweep::Retention;
 pub use validate::WRITE_BYTES_MAX;
 
 use ids::Ids;
+use leases::{LeaseClock, Leasing};
 use range::Reading;
 use rows::{Counters, Latest};
 use sweep::Pace;
@@ -87,6 +89,7 @@ pub struct Records {
     pace: Pace,
     upcoming: Upcoming,
     ids: Ids,
+    lease_clock: LeaseClock,
     trail: trail::Ledger,
     has_branches: bool,
     shard_key: Option<ShardKey>,
@@ -107,6 +110,7 @@ impl Records {
             pace: Pace::default(),
             upcoming: Upcoming::default(),
             ids,
+            lease_clock: LeaseClock::default(),
             trail: trail::Ledger::default(),
             has_branches: true,
             shard_key: None,
@@ -141,7 +145,7 @@ impl Records {
         }
         let was_loading = Counters::load(tx)?.is_loading;
         let history_age = *self.history_age.lock();
-        let reply = load::execute(command, tx, history_age)?;
+        let reply = load::execute(command, tx, history_age, &self.lease_clock)?;
         let has_begun = !was_loading && Counters::load(tx)?.is_loading;
         if let Some(key) = self.shard_key.as_ref().filter(|_| has_begun) {
             shard_key::save(key, tx);
@@ -149,8 +153,14 @@ impl Records {
         Ok(reply)
     }
 
+    fn leasing<'a>(&'a self, tx: &'a mut Transaction) -> Leasing<'a> {
+        let history_age = *self.history_age.lock();
+        Leasing { tx, clock: &self.lease_clock, pace: &self.pace, history_age }
+    }
+
     /// The deletes that no command is waiting for.
     fn delete_in_background(&self, tx: &mut Transaction) -> Result<(), Failure> {
+        self.leasing(tx).expire()?;
         if Counters::load(tx)?.is_deleting {
             let mut writing = Writing::begin(tx, 0, *self.history_age.lock())?;
             deletion::advance(&mut writing)?;
@@ -187,6 +197,12 @@ impl Records {
         }
         if command.first() == Some(&load::LOAD) {
             return self.load(command, tx);
+        }
+        if command.first() == Some(&deletion::DELETION) {
+            return deletion::finish(&command, tx);
+        }
+        if command.first() == Some(&leases::LEASE) {
+            return self.leasing(tx).execute(&command);
         }
         let is_unmarked = branch::take_guard(&mut command)?;
         let response_bytes = ResponseLimit::of(&command)?.bytes();

@@ -31,6 +31,42 @@ static METHODS: &[Method] = &[
     unary::<TxnRequest, TxnResponse>(&["kv/txn"], "KV/Txn"),
     unary::<CompactionRequest, CompactionResponse>(&["kv/compaction"], "KV/Compact"),
     streamed::<WatchRequest, WatchResponse>(&["watch"], "Watch/Watch"),
+    unary::<LeaseGrantRequest, LeaseGrantResponse>(&["lease/grant"], "Lease/LeaseGrant"),
+    unary::<LeaseRevokeRequest, LeaseRevokeResponse>(
+        &["lease/revoke", "kv/lease/revoke"],
+        "Lease/LeaseRevoke",
+    ),
+    streamed::<LeaseKeepAliveRequest, LeaseKeepAliveResponse>(
+        &["lease/keepalive"],
+        "Lease/LeaseKeepAlive",
+    ),
+    unary::<LeaseTimeToLiveRequest, LeaseTimeToLiveResponse>(
+        &["lease/timetolive", "kv/lease/timetolive"],
+        "Lease/LeaseTimeToLive",
+    ),
+    unary::<LeaseLeasesRequest, LeaseLeasesResponse>(
+        &["lease/leases", "kv/lease/leases"],
+        "Lease/LeaseLeases",
+    ),
+    unary::<CampaignRequest, LockResponse>(&["lock/lock"], "v3lockpb.Lock/Lock"),
+    unary::<UnlockRequest, CampaignResponse>(&["lock/unlock"], "v3lockpb.Lock/Unlock"),
+    unary::<CampaignRequest, CampaignResponse>(
+        &["election/campaign"],
+        "v3electionpb.Election/Campaign",
+    ),
+    unary::<ProclaimRequest, CampaignResponse>(
+        &["election/proclaim"],
+        "v3electionpb.Election/Proclaim",
+    ),
+    unary::<ProclaimRequest, CampaignResponse>(
+        &["election/resign"],
+        "v3electionpb.Election/Resign",
+    ),
+    unary::<LeaderRequest, LeaderResponse>(&["election/leader"], "v3electionpb.Election/Leader"),
+    streamed::<LeaderRequest, LeaderResponse>(
+        &["election/observe"],
+        "v3electionpb.Election/Observe",
+    ),
     unary::<MemberListRequest, MemberListResponse>(&["cluster/member/list"], "Cluster/MemberList"),
     unary::<AlarmRequest, AlarmResponse>(&["maintenance/alarm"], "Maintenance/Alarm"),
     unary::<StatusRequest, StatusResponse>(&["maintenance/status"], "Maintenance/Status"),

@@ -344,7 +344,9 @@ impl Keeper {
             (Message::Lacks(handles), _) => {
                 self.recent_values.supply_keeper(from, handles, &mut self.out)
             }
-            (Message::Late(at), _) => self.spreader.handle_late(at, &self.settings, now),
+            (Message::Late(at, bytes), _) => {
+                self.spreader.handle_late(at, bytes, &self.settings, now)
+            }
             (Message::Reconnected, _) => {
                 self.writes.expect_losses(from, now + self.settings.tuning.election_timeout);
             }
@@ -518,7 +520,8 @@ impl Keeper {
         let Self { log, peers, settings, out, .. } = self;
         let writes = self.writes.poll(serving, log, settings, now, out);
         let batch = serving.map(|(leader, ballot)| Batch { leader, ballot, writes });
-        let reach = Reach { peers, rank, answering };
+        let has_backlog = self.writes.flow().queued_writes > 0;
+        let reach = Reach { peers, rank, answering, has_backlog };
         self.spreader.poll(batch, &reach, &mut self.recent_values, settings, now, out);
         self.recent_values.expire(now);
         if self

@@ -68,8 +68,8 @@ pub enum Message {
     Spread(Box<Audience>, Vec<Piece>),
     /// The receiver has named these, and they have not come.
     Lacks(Vec<Handle>),
-    /// What the receiver spread did not get there in time.
-    Late(Receiver),
+    /// So many bytes of the values that the keeper spread did not get there in time.
+    Late(Receiver, u64),
 }
 
 /// Who is sent some values by the keeper that took them.
@@ -359,7 +359,7 @@ impl wire::Message for Message {
             Self::Spread(_, pieces) => pieces.visit_bulk(visit),
             Self::Heartbeat(_)
             | Self::Lacks(_)
-            | Self::Late(_)
+            | Self::Late(..)
             | Self::AskValues(..)
             | Self::NeedValues(..)
             | Self::Fed { .. }

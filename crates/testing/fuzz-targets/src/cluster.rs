@@ -127,7 +127,7 @@ pub const KEEPER_MESSAGES: Target = Target {
             Message::NeededValues(Duration::ZERO, vec![fixture::value(0, 0)]),
             Message::Spread(Box::default(), vec![piece.clone()]),
             Message::Lacks(vec![piece.handle]),
-            Message::Late(Receiver::Keeper(KeeperId(2))),
+            Message::Late(Receiver::Keeper(KeeperId(2)), 1),
         ];
         let seed = |script: &[Message]| {
             join(script.iter().cycle().take(STEPS - 6).chain([&submit]).cloned().map(encode))

@@ -1,6 +1,6 @@
 //! [`RecentValues`] knows the values that were lately spread, and who was sent each.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -162,17 +162,17 @@ impl RecentValues {
         is_owed: impl Fn(&mut Known) -> bool,
         out: &mut Outbox,
     ) -> Vec<Sealed> {
-        let (mut values, mut origins) = (Vec::new(), BTreeSet::new());
+        let (mut values, mut origins) = (Vec::new(), BTreeMap::new());
         for handle in handles {
             if let Some(known) = self.stash.get_mut(handle)
                 && is_owed(known)
             {
                 values.extend(Sealed::parse(known.sealed.clone()));
-                origins.insert(known.audience.origin);
+                *origins.entry(known.audience.origin).or_default() += known.sealed.len() as u64;
             }
         }
         meters::SUPPLIED_PIECES.inc_by(values.len() as u64);
-        origins.into_iter().for_each(|origin| out.send(origin, Message::Late(receiver)));
+        origins.into_iter().for_each(|(to, bytes)| out.send(to, Message::Late(receiver, bytes)));
         values
     }
 }

@@ -18,12 +18,23 @@ use crate::settings::Settings;
 pub(crate) struct Spreader {
     /// The bytes of writes, fading with a time constant of one heartbeat, and when they last faded.
     load: (f64, Duration),
-    /// Until when each is left to the leader, and for how long that was set.
-    pauses: BTreeMap<Receiver, (Duration, Duration)>,
+    total_bytes: u64,
+    paths: BTreeMap<Receiver, Path>,
     /// Under load, writes gather for half a `batch_interval`, since each batch now goes to two keepers.
     batch: Option<Batch>,
     sent_at: Duration,
     parcel: Option<Parcel>,
+}
+
+/// The way to a receiver that has had pieces late.
+#[derive(Default)]
+struct Path {
+    /// What was late, less half of what was sent, as of this `total_bytes`.
+    excess_bytes: u64,
+    counted_to: u64,
+    /// It is left to the leader until then, which was for so long.
+    paused_until: Duration,
+    pause: Duration,
 }
 
 /// Writes for the leader of one term.
@@ -42,12 +53,14 @@ struct Parcel {
     due_at: Duration,
 }
 
-/// What the keeper knows of the others.
+/// What the keeper knows of the others, and of its own queue.
 pub(crate) struct Reach<'a> {
     pub peers: &'a Peers,
     /// Of the opening whose members it has links to.
     pub rank: Rank,
     pub answering: AcceptorSet,
+    /// Writes wait here for credit.
+    pub has_backlog: bool,
 }
 
 impl Spreader {
@@ -71,7 +84,8 @@ impl Spreader {
             let writes = std::mem::take(&mut new.writes);
             self.batch.get_or_insert(new).writes.extend(writes);
         }
-        let due_at = self.sent_at + tuning.batch_interval / 2 * self.is_busy(settings).into();
+        let due_at =
+            self.sent_at + tuning.batch_interval / 2 * self.is_busy(reach, settings).into();
         if let Some(batch) = self.batch.take_if(|_| out.is_due(due_at, now)) {
             self.submit(batch, reach, recent, settings, now, out);
         }
@@ -82,15 +96,23 @@ impl Spreader {
         }
     }
 
-    /// Each try of a path that stays slow holds up some slots for a round trip, so the pauses double.
-    pub fn handle_late(&mut self, at: Receiver, settings: &Settings, now: Duration) {
-        let ((until, length), timing) = (self.pauses.entry(at).or_default(), settings.timing());
-        if now >= *until {
-            let is_relapse = now - *until < timing.silence.max(*length);
-            *length =
-                (*length * 2 * is_relapse.into()).clamp(timing.heartbeat * 2, timing.stall * 8);
-            *until = now + *length;
-            tracing::debug!(?at, ?length, "values came late, and are left to the leader");
+    /// On saturated links some pieces are always late, and the leader could not carry the rest. So a path
+    /// is left only once most have been, for about four heartbeats.
+    pub fn handle_late(&mut self, at: Receiver, bytes: u64, settings: &Settings, now: Duration) {
+        let (path, timing) = (self.paths.entry(at).or_default(), settings.timing());
+        if now < path.paused_until {
+            return;
+        }
+        let sent_bytes =
+            self.total_bytes - std::mem::replace(&mut path.counted_to, self.total_bytes);
+        path.excess_bytes = path.excess_bytes.saturating_sub(sent_bytes / 2).saturating_add(bytes);
+        if path.excess_bytes as f64 > 2.0 * self.load.0 {
+            // Each try of a path that stays slow holds slots up, so the pauses double.
+            let is_relapse = now - path.paused_until < timing.silence.max(path.pause);
+            path.pause =
+                (path.pause * 2 * is_relapse.into()).clamp(timing.heartbeat * 2, timing.stall * 8);
+            (path.paused_until, path.excess_bytes) = (now + path.pause, 0);
+            tracing::debug!(?at, pause = ?path.pause, "values came late, and are left to the leader");
         }
     }
 
@@ -105,7 +127,7 @@ impl Spreader {
     ) {
         self.sent_at = now;
         let mut audience = Audience::of(settings.id);
-        if self.is_busy(settings) {
+        if self.is_busy(reach, settings) {
             self.widen(&mut audience, (leader, ballot), reach, now);
         }
         while !writes.is_empty() {
@@ -125,13 +147,19 @@ impl Spreader {
     fn count(&mut self, writes: &[Write], settings: &Settings, now: Duration) {
         let (bytes, at) = self.load;
         let kept = bytes / (1.0 + (now - at).div_duration_f64(settings.timing().heartbeat));
-        self.load = (kept + writes.iter().map(|it| it.command.len() as f64).sum::<f64>(), now);
+        let new: u64 = writes.iter().map(|it| it.command.len() as u64).sum();
+        self.total_bytes += new;
+        self.load = (kept + new as f64, now);
     }
 
     /// Below two full batches in each heartbeat, by default 42 MB/s, the leader needs under 4 Gbit/s
     /// for all three keepers. Spreading's messages would cost a sixth more CPU there.
-    fn is_busy(&self, settings: &Settings) -> bool {
-        self.load.0 >= 2.0 * settings.tuning.batch_bytes_max as f64
+    ///
+    /// With a backlog the rate may be low only because the leader sends alone. A keeper that cannot send
+    /// even a quarter of it has no link to spare.
+    fn is_busy(&self, reach: &Reach, settings: &Settings) -> bool {
+        let batches = if reach.has_backlog { 0.5 } else { 2.0 };
+        self.load.0 >= batches * settings.tuning.batch_bytes_max as f64
     }
 
     fn widen(
@@ -141,7 +169,7 @@ impl Spreader {
         reach: &Reach,
         now: Duration,
     ) {
-        let is_open = |it| self.pauses.get(&it).is_none_or(|(until, _)| now >= *until);
+        let is_open = |it| self.paths.get(&it).is_none_or(|path| now >= path.paused_until);
         for (id, heartbeat) in reach.peers.others(now) {
             if id != leader && heartbeat.current && is_open(Receiver::Keeper(id)) {
                 audience.keepers.push(id);

@@ -56,15 +56,28 @@ fn the_leader_supplies_what_a_keeper_could_not_deliver() {
 fn a_keeper_whose_pieces_come_late_leaves_them_to_the_leader() {
     let (mut story, keepers) = busy(Seating::Fixed);
     story.world.cx.network.spread_lag = 40 * MS;
-    story.save_at(&keepers, 800 * MS);
+    story.save_at(&keepers[1..2], 2800 * MS);
     let before = story.world.cx.oracle.spread.pieces_sent;
-    let fragments = story.save_at(&keepers[1..], 1200 * MS) * 7;
+    let fragments = story.save_at(&keepers[1..2], 1200 * MS) * 7;
     let pieces = story.world.cx.oracle.spread.pieces_sent - before;
     assert!(pieces < fragments / 3, "{pieces} of {fragments} were spread or supplied");
     story.world.cx.network.spread_lag = Duration::ZERO;
     story.wait(4000 * MS);
     let sent = story.sent_for_each_saved(&keepers, 400 * MS);
     assert!(sent.iter().all(|&it| it < 1.9), "{sent:?}");
+}
+
+/// As on saturated links, where the leader could not take over.
+#[test]
+fn a_keeper_goes_on_spreading_while_only_some_pieces_come_late() {
+    let (mut story, [_, origin, _]) = busy(Seating::Fixed);
+    let (before, mut fragments) = (story.world.cx.oracle.spread.pieces_sent, 0);
+    for (lag, time) in [(60, 20), (0, 80)].repeat(6) {
+        story.world.cx.network.spread_lag = lag * MS;
+        fragments += story.save_at(&[origin], time * MS) * 7;
+    }
+    let pieces = story.world.cx.oracle.spread.pieces_sent - before;
+    assert!(pieces > fragments, "{pieces} of {fragments} were spread or supplied");
 }
 
 #[test]
@@ -108,6 +121,22 @@ fn a_write_that_reaches_the_leader_after_a_holder_has_left_is_sealed_afresh() {
     assert!(story.world.cx.now < cut.until, "the change took too long to show anything");
     story.wait(1500 * MS);
     story.expect_waits_below(&[origin], 1500 * MS);
+}
+
+#[test]
+fn a_write_that_is_handed_back_after_a_holder_has_left_is_sealed_afresh() {
+    let (mut story, [leader, origin, other]) = busy(Seating::Moving);
+    let cut = Cut { until: story.world.cx.now + 1000 * MS, holds: true };
+    story.world.cx.cut(Node::Keeper(origin), Node::Keeper(leader), cut);
+    story.save_at(&[origin], 20 * MS);
+    story.replace_acceptor_3();
+    story.wait(cut.until - story.world.cx.now - 60 * MS);
+    // It finds the order and the writes together.
+    let host = &mut story.world.keepers[usize::from(leader.0)];
+    host.machine.paused_until = cut.until + MS;
+    host.deliver(Input::TransferLeadership(Some(other)), &mut story.world.cx);
+    story.expect_waits_below(&[origin], 2000 * MS);
+    assert_eq!(story.leader(), other);
 }
 
 /// The executor is slower than the whole change, which begins, or gets its newcomer, at any moment of a run.

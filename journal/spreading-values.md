@@ -5,7 +5,7 @@
 The leader sent other nodes 3.5 bytes for each one saved: 7/3 to the acceptors, and one to the backup. At Larkspur's peak that is 9.2 Gbit/s from one machine, while one standby sent next to nothing.
 All keepers together sent 5.2 bytes, of which 0.67 went back to the keeper that they had come from.
 
-The aims were at most 1.7 bytes from any keeper, and less CPU. **The first was met and the second missed:** the busiest keeper sends 1.6, a write is 1 to 2 ms quicker at the peak, and it costs some 5% more CPU.
+The aims were at most 1.7 bytes from any keeper, and less CPU. **The first was met and the second missed:** the busiest keeper sends 1.6, a slot commits 1 to 2 ms sooner at the peak, and it costs some 5% more CPU.
 
 ## The design
 
@@ -61,6 +61,15 @@ The leader sending everything is ffe671d5 in the first pair and 80a0c6cf in the 
 - **At 10,000 writes/s spreading costs a sixth more CPU and a millisecond,** and the leader's 2.3 Gbit/s needed no help. So the threshold went from 21 to 42 MB/s for each keeper, which is 15,000 writes/s in all.
 - **Under overload pieces come late,** and keepers leave some acceptors to the leader. These runs waited 5 ms for a piece. That is now 10.
 
+## A collapse on ten machines
+
+There the links are the limit, and spreading pays: 22,000 writes/s were saved, against 12,800 at most by a8e91248, with the keepers sending 288, 272 and 265 MB/s.
+**But 30,000 offered saved only 12,500.** Saturated links queued for 20 to 50 ms, and 1 to 9% of the pieces came late. One late piece was then enough for a pause, so the keepers left everything to the leader
+(378, 142 and 23 MB/s). At that rate each took less than 42 MB/s, and never began again.
+
+Now a path is paused only when most of its pieces have been late for about 0.2 s, and a keeper with a backlog spreads from a quarter of the threshold. The collapse did not come back.
+The figures above are from before this change, and one machine could not have shown the fault: its links have no limit of their own.
+
 ## What limits one log on one machine
 
 At 80,000 offered, 4 to 6 of the 32 cores are idle, in either design. The nodes take 21 and the load generator 6. So the limit is the sum of all CPU, and 100,000 would need 210 µs a write.
@@ -89,6 +98,7 @@ The leader's `keeper` thread is now 70 to 78% busy at the limit, where it was 52
 
 ## What is left
 
-- One keeper's late pieces hold up every slot for 10 ms and a round trip, at each try. A slow path is tried about once in 28 s.
+- One keeper's late pieces hold up every slot for 10 ms and a round trip, for the 0.2 s of each try. A slow path is tried about once in 28 s.
+- A standby whose own link carries between 0.1 and 1.5 Gbit/s can be made slower by spreading: it sends 4.3 bytes for each that it takes, instead of one. That was not measured.
 - With no distance between nodes, a slot can wait up to `batch_interval` for a parcel that is still gathering. That was not timed.
 - Records under `separate_value_bytes` lie in headers, and are still sent by the leader alone.

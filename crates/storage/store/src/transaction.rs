@@ -148,6 +148,15 @@ impl Transaction {
         footprint
     }
 
+    /// Puts a key that has no row. Its body stays in the header whatever its size, and so is dealt
+    /// afresh by every pass.
+    pub fn insert_inline(&mut self, key: &[u8], head: &[u8], body: Bytes) -> Footprint {
+        let row = Row::in_memory(head, body);
+        let footprint = row.footprint(key);
+        self.write(key, Some(row), Some(Footprint::default()));
+        footprint
+    }
+
     /// False for a body that was sealed for another kind of cluster, or under another key, and for
     /// one that would have to be opened and does not.
     pub fn takes(&self, body: &Payload) -> bool {
@@ -173,12 +182,13 @@ impl Transaction {
         // By the time the disk has been asked for the last block, it may have brought the first.
         let mut missing = Vec::from_iter(keys.iter().map(|key| Hashed::new(key)));
         for wait in [Wait::Later, Wait::Never] {
-            for key in mem::take(&mut missing) {
-                if self.prefetched.get(key).is_none() {
-                    match self.committed.row(key.key, wait) {
-                        Err(Error::WouldBlock) => missing.push(key),
-                        row => self.prefetched.insert(key, row?),
-                    }
+            let mut asked = mem::take(&mut missing);
+            asked.retain(|&key| self.prefetched.get(key).is_none());
+            let rows = self.committed.rows(&Vec::from_iter(asked.iter().map(|it| it.key)), wait);
+            for (key, row) in asked.into_iter().zip(rows) {
+                match row {
+                    Err(Error::WouldBlock) => missing.push(key),
+                    row => self.prefetched.insert(key, row?),
                 }
             }
         }

@@ -10,3 +10,4 @@
 - [import](../import.md): loading rows with their own revisions through the log, reading old sources quickly, the switch-over, and packages.
 - [rolling-upgrades](../rolling-upgrades.md): a committed protocol, two spoken at once, and a stand-in for the next release.
 - [json-gateway](../json-gateway.md): JSON through a gRPC connection in memory, gzip, and wildcards that widen no old right.
+- [plan](../plan.md): what `blindlog plan` foretells, and how near it comes.

@@ -15,7 +15,8 @@
 - [cache](../cache.md): our own cache against the page cache, and commands that step aside for the disk.
 - [executor-speed](../executor-speed.md): the one thread that every write passes through.
 - [field-arithmetic](../field-arithmetic.md): which library multiplies the shares.
-- [links](../links.md): injected delay, a link's throughput, and striping.
+- [links](../links.md): injected delay, striping, streams that grow, and which congestion control.
+- [ten-machines](../ten-machines.md): speed, loss, power cuts and shards on separate machines, with format v9.
 - [grpc-server](../grpc-server.md): why gRPC is served straight on HTTP/2.
 - [one-connection](../one-connection.md): 2,048 calls in bounded memory, and imports that give way.
 - [cpu](../cpu.md): which threads, and how often they wake.

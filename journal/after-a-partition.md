@@ -50,7 +50,7 @@ measure this. And congestion is judged against the quickest round trips since th
 
 *Superseded: the first item was mended in [lossy-links](lossy-links.md), and [the-backlog-of-a-cut](bugs/the-backlog-of-a-cut.md#what-is-left) says what is left today.*
 
-[The results](../docs/separate-machines.md#results) keep the promise after a 30 s partition and a capped disk. These miss it:
+[The results](faults-on-machines.md) keep the promise after a 30 s partition and a capped disk. These miss it:
 
 - **The capped keeper's own clients** waited for 3, 9.5 and 11 s in three runs of six, a capped leader once stayed for 6.5 s, and one that lost 10% of its
   packets was not replaced. [Those have their own entry](lossy-links.md), with their causes, and with what they still miss.

@@ -29,7 +29,7 @@ Both millions then ran clean at 6a5487c, and again at d2a2178.
 
 - **A standby deposed a sound leader.** It had passed a link test and stopped hearing the leader, and took that silence for proof of a
   slow link, though the slow link was its own. That failed one test in about a hundred runs. A script now shows it every time, and silence no
-  longer counts (d2a2178). The [times for a capped leader](../docs/separate-machines.md#results) were measured before this, and may be worse now.
+  longer counts (d2a2178). The [times for a capped leader](faults-on-machines.md) were measured before this, and may be worse now.
 - **The campaign missed a step,** because it read a standby's log before the leader's, and waited for a move that had ended. After that fix
   it ran 1,100 faults at the steps of moves, under 5.9 million requests, and no round of 77 failed.
 - **The test of M3 took a former holder's own writing for new shares.** The acceptor sealed its last segment as it started, before any keeper had

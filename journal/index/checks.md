@@ -10,6 +10,7 @@
 - [full-acceptor](../full-acceptor.md): keeping a leader from resending to a full disk.
 - [secrecy-audit](../secrecy-audit.md): recording all that a provider is sent, and trying to read it.
 - [fuzzing](../fuzzing.md): what hostile bytes broke once they had decoded.
+- [faults-on-machines](../faults-on-machines.md): caps, loss and partitions on ten machines, before format v9.
 - [power-loss](../power-loss.md): cutting the power of separate machines.
 - [fault-campaign](../fault-campaign.md): every fault under recorded load, and what failed.
 - [sharded-campaign](../sharded-campaign.md): the same with shards, and while they move.

@@ -158,7 +158,9 @@ func (r *relay) close() {
 func (r *relay) carry(near net.Conn) {
 	defer near.Close()
 	resets := r.resets.Load()
-	r.forth.pass()
+	if !r.forth.passUnlessAbandoned(near) {
+		return
+	}
 	far, err := net.Dial("tcp", r.target.Address)
 	if err != nil {
 		r.back.pass()

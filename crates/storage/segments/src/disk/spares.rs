@@ -100,13 +100,15 @@ impl Spares {
         name
     }
 
-    pub fn give(&self, path: &Path) -> io::Result<()> {
+    pub fn give(&self, path: &Path, stays_cached: bool) -> io::Result<()> {
         let file = descriptors::wait_for(|| File::open(path))?;
         if !has_room(&file)? {
             return fs::remove_file(path);
         }
         // Dropping a segment's cached pages takes 20 ms, which its next writer would else wait for.
-        _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
+        if !stays_cached {
+            _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
+        }
         let spare = path.with_file_name(format!("{}.{EXTENSION}", file.metadata()?.ino()));
         fs::rename(path, &spare)?;
         let (bytes, total_bytes) = (file.metadata()?.len(), self.total_bytes.clone());
@@ -203,7 +205,7 @@ mod tests {
         let (spares, path) = (Spares::new(folder.path()).unwrap(), folder.path().join("file"));
         for content in ["over", "far too long", "next", "then", "then", "then", "last"] {
             fs::write(&path, content).unwrap();
-            spares.give(&path).unwrap();
+            spares.give(&path, false).unwrap();
         }
         spares.take(&path, 4).unwrap();
         assert_eq!(fs::read(&path).unwrap(), b"next");
@@ -215,7 +217,7 @@ mod tests {
         let (spares, path) = (Spares::new(folder.path()).unwrap(), folder.path().join("file"));
         for content in ["over", "next", "last"] {
             fs::write(&path, content).unwrap();
-            spares.give(&path).unwrap();
+            spares.give(&path, false).unwrap();
         }
         while spares.limit(11) > 11 {}
         assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 2);

@@ -83,7 +83,19 @@ It is still 35 ms, against an aim of 28. Two things were tried, in the same runs
 
 ## Checks
 
-@@CHECKS
+The model has `--local-terms N`, in which a neighbour has each slot first, and two new properties. A committed slot is firm on a quorum's disks, or is on one disk more.
+And with one acceptor down, recovery needs no copy in a leader's zone. `--without extra-vote` loses a slot, and `--without zones` stalls. Nothing was broken in these, each with a successor tried from every state:
+
+| flags | states |
+|---|--:|
+| *seven* `--liars 2 --terms 1 --local-terms 1` | 372 |
+| `--local-terms 1 --aided` | 204,607 |
+| `--wipes 2 --terms 3 --writes 2 --aided --walks 3000` | walks |
+
+*Seven* `--liars 2 --local-terms 1`, with two overlapping terms, had not ended after half an hour of CPU. It stops at the first failure.
+
+The simulator's seeds were a mix: about 60% with liars, and 5% with moves. None lost a write or gave a wrong answer. Four of the first 73,000 failed in other ways, which are [below](#wrong-guesses-and-what-the-seeds-found).
+The next 59,000 passed.
 
 An independent reading could not lose a write, and found one stall. A leader that learned of a commit after its opening had left never said that the slot was firm, and so needed six acceptors to establish its term.
 

@@ -34,7 +34,7 @@ In three of the last five that we traced, the leader gave way after 1.1 to 2.2 s
 
 - **That jitter collapses the budget.** With syncs of 1 to 300 ms drawn ten times a second, the simulator refused none of twice the bursts of `TestRefusalsOfBurstsEndWithTheirCause`, in six seeds.
   With eight clusters on two crowded cores that test failed once in 22 runs that started. Round trips on loopback then took 300 to 900 ms, so the overload was real.
-- **That an overload feeds itself on a half-full link.** `TestRefusalsOnASlowLinkEndWithTheirCause` failed once at a load of 190. In a simulated copy, on seven links from 27 down to 12 Mbit/s, refusals ended within 0.3 s of the cap. The cause is open.
+- **That an overload feeds itself on a half-full link.** `TestRefusalsOnASlowLinkEndWithTheirCause` failed three times of four at loads near 200, two of them with [a rule that is gone](the-worst-seconds.md). In a simulated copy, on seven links from 27 down to 12 Mbit/s, refusals ended within 0.3 s of the cap. The cause is open.
 
 ## A story that passed by luck
 

@@ -26,7 +26,11 @@ A model of three credits and the leader's queue, with 15% to spare, gave the lon
 | Multiplies its credit by its shortfall, at most 2 (before) | 699 to 825 | 804 to 1,083 | |
 | Also by how much longer its queue is than the others' | 541 to 736 | 570 to 869 | It would favour a flood. |
 | Ignores trips of over 250 ms | 545 to 615 | 571 to 688 | On a slow disk all are. |
-| **Claims half the leader's rate at once, as far as its link carries that** | 540 to 703 | 628 to 690 | Chosen |
+| Claims half the leader's rate at once, as far as its link carries that | 540 to 703 | 628 to 690 | Built in f3bf7258, and taken out |
+
+That claim did harm on slow disks. Side by side on six crowded cores, a tenfold overload of keepers' disks had 4,480 late refusals with it, and 147 in an earlier build without it. With all ten disks slow it was 831 and 0.
+The two builds differed in more than the claim, but its gain had been seen only in the model. **So the backlog of a stall is still shared unevenly.**
+In that run the earlier build also failed with the acceptors' disks: 54 puts timed out.
 
 ## How soon is it an overload?
 

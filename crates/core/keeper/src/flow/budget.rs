@@ -34,8 +34,8 @@ pub(super) struct Sample {
     pub bytes: usize,
     /// Nothing was under way before it.
     pub was_alone: bool,
-    /// Its fair part of what left that queue meanwhile.
-    pub fair_bytes: usize,
+    /// Above 1 by as much as others that share the way got more of it.
+    pub shortfall: f64,
 }
 
 impl Budget {
@@ -69,7 +69,7 @@ impl Budget {
 
     pub fn observe(
         &mut self,
-        Sample { took, queued, bytes, was_alone, fair_bytes }: Sample,
+        Sample { took, queued, bytes, was_alone, shortfall }: Sample,
         now: Duration,
     ) {
         let way = took.saturating_sub(queued);
@@ -82,21 +82,16 @@ impl Budget {
             self.quickest = self.quickest.max(way.min(self.request_timeout / 20));
         }
         let (aim, tick) = (self.aim(), Duration::from_micros(1));
-        let scaled = |bytes: usize, from: Duration, to: Duration| {
-            bytes as f64 * to.div_duration_f64(from.max(tick))
-        };
+        let carried_in = |time: Duration| bytes as f64 * time.div_duration_f64(took.max(tick));
         if took <= aim {
             // The less these bytes were delayed, the more the way can carry. So a burst from idle has
             // its budget after one round trip, where doubling would take four.
             let headroom = (aim - self.quickest).div_duration_f64(tick.max(took - self.quickest));
             let guess = bytes as f64 * headroom.min(self.growth_max);
-            self.bytes = self.bytes.max(scaled(bytes, took, self.horizon()).min(guess));
+            self.bytes = self.bytes.max(carried_in(self.horizon()).min(guess));
             self.on_time_at = now;
         } else if now - self.on_time_at > aim {
-            // If each went by its own rate alone, whoever had fallen behind would stay there. So each
-            // claims its fair part, as far as its own way would carry that.
-            let claim = scaled(fair_bytes, queued, aim).min(scaled(bytes, way, aim));
-            self.bytes = self.bytes.min(scaled(bytes, took, aim)).max(claim);
+            self.bytes = self.bytes.min(carried_in(aim)) * shortfall;
         }
         self.bytes = self.bytes.clamp(self.bytes_min as f64, BYTES_MAX as f64);
     }
@@ -139,7 +134,7 @@ mod tests {
                         queued: Duration::ZERO,
                         bytes,
                         was_alone: bytes == self.2,
-                        fair_bytes: 0,
+                        shortfall: 1.0,
                     },
                     self.1,
                 );

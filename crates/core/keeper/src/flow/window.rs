@@ -93,7 +93,7 @@ impl Window {
             let (took, bytes, was_alone) = (now - run.proposed_at, run.bytes_ahead, run.was_alone);
             self.quickest_commit = self.quickest_commit.min(took);
             self.budget.observe(
-                Sample { took, queued: Duration::ZERO, bytes, was_alone, fair_bytes: 0 },
+                Sample { took, queued: Duration::ZERO, bytes, was_alone, shortfall: 1.0 },
                 now,
             );
         }

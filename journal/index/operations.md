@@ -12,3 +12,4 @@
 - [json-gateway](../json-gateway.md): JSON through a gRPC connection in memory, gzip, and wildcards that widen no old right.
 - [erasure](../erasure.md): taking one prefix out of the history, what watchers and backups are told, and knowing that it has left a disk.
 - [audit-trail](../audit-trail.md): pages of events in the log, their filters and chain, and what they cost.
+- [plan](../plan.md): what `blindlog plan` foretells, and how near it comes.

@@ -15,13 +15,15 @@
 - [cache](../cache.md): our own cache against the page cache, and commands that step aside for the disk.
 - [executor-speed](../executor-speed.md): the one thread that every write passes through.
 - [field-arithmetic](../field-arithmetic.md): which library multiplies the shares.
-- [links](../links.md): injected delay, a link's throughput, and striping.
+- [links](../links.md): injected delay, striping, streams that grow, and which congestion control.
+- [ten-machines](../ten-machines.md): speed, loss, power cuts and shards on separate machines, with format v9.
 - [grpc-server](../grpc-server.md): why gRPC is served straight on HTTP/2.
 - [one-connection](../one-connection.md): 2,048 calls in bounded memory, and imports that give way.
 - [cpu](../cpu.md): which threads, and how often they wake.
 - [write-path](../write-path.md): threads that follow the load, a window that follows the link, and compaction in small pieces.
 - [executor-pipeline](../executor-pipeline.md): the executor as a lock, sealing on arrival, and fewer slots under a light load.
 - [one-budget](../one-budget.md): one queue, one estimator and one rule for refusals, in place of the many flow controls.
+- [the-worst-seconds](../the-worst-seconds.md): bursts, stalls, overloads and failovers at the peak, and sharing a backlog evenly.
 - [overload](../overload.md): refusing early, and sparing the clients that ask for little.
 - [executor-memory](../executor-memory.md): small commands that write, return or read a great deal.
 - [allocator](../allocator.md): which memory allocator, measured on the whole cluster.

@@ -26,7 +26,8 @@ use syn::visit_mut::{self, VisitMut};
 use syn::{Attribute, Item, Visibility};
 
 /// Their seeds have fresh keys, follow the simulator's timing, or come from no encoder of ours.
-const NOT_PINNED: [&str; 7] = [
+const NOT_PINNED: [&str; 8] = [
+    "index-files",
     "badge",
     "renewal",
     "replies",

@@ -192,6 +192,8 @@ Judged by reading, by a tester who wrote none of these changes. The [sixth check
 | `DeletingAnEmptiedRangeUnseatsNobody` leaves the audit trail out of the live bytes that it waits for. | As strict. That is a wait, and the assertions are the same. |
 | `a_restored_keeper_sends_no_share_to_a_former_holder` waits for one former holder to be called, not both. | Neither may get a share, as before. A run may now try that on only one. |
 | `an_enormous_command_changes_nothing` has 40 MiB, not 33. A deployment names its `partition_depth`. An import is killed where a lease used to stop it. | They follow the product, with the same assertions. |
+| The census beside writes runs half of its seeds with 28 writes a step, and gains a test that outruns it. | The assertions are the same, and the loads heavier. |
+| A relay drops a new call whose caller has hung up behind a cut. | As strict: a real cut would never have delivered it. Calls that are under way are still held back. |
 
 The tester changed these, so they need another reader:
 
@@ -200,3 +202,5 @@ The tester changed these, so they need another reader:
 | While a trial waits for a pass, it also overwrites small records (`makeGarbage`). | It made only large values, which bring on no pass over headers. So the wait rested on the rate of the load, and ran out in three rounds at a seventh of that rate, with the log still under its floor. The limit and the assertion are the same. |
 | `not-grpc` requires that a put is saved exactly if its status says so. `limits` has the limits that `init` now writes, and `slips` a pattern that is still refused. | The promises changed. |
 | In `limits`, a call whose deadline passes while the harness is starved is not judged. | That is the harness's rule for every other time. Twenty slow puts had left under 5 s for a report that comes every 5 s. |
+| Where every body is a value, a trial waits for new segments without first looking for its tracer. | Such a tracer is sealed, and could not be found. The wait is the one that it then had. |
+| With shards, `spread-pieces` cuts no link between keepers. | It required service of a keeper that was cut from a shard's leader, which the script never meant to stage. |

@@ -20,7 +20,11 @@ func lostPieces(r *run) {
 	for trial := range 8 {
 		leader := r.leader()
 		sender := r.keepers().except(leader).pick(1)
-		unreached := r.all().except(leader, sender[0]).pick(1 + random.IntN(8))
+		others := r.all().except(sender...)
+		if r.shards > 1 { // every keeper leads, and one that is cut from a leader cannot serve that shard
+			others = r.acceptors()
+		}
+		unreached := others.pick(1 + random.IntN(len(others)))
 		[]func(){
 			func() { r.cutOneWay(sender, unreached) },
 			func() { r.delay(sender, unreached, seconds(random.Float64())) },

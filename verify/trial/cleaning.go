@@ -79,6 +79,11 @@ func (t *Trial) Insist(request func(context.Context) error) {
 // the keepers' files. By then all that was in the log before has been trimmed.
 func (t *Trial) AwaitFullPass(keepers cluster.Nodes) {
 	t.Note("waiting for a full pass of cleaning")
+	if t.separatesAll {
+		// A tracer would be sealed, and as a dead value among live ones it may stay for good.
+		t.awaitNewSegments(keepers)
+		return
+	}
 	for _, partition := range t.Partitions {
 		t.trace(keepers, partition+"tracer")
 	}
@@ -87,26 +92,18 @@ func (t *Trial) AwaitFullPass(keepers cluster.Nodes) {
 func (t *Trial) trace(keepers cluster.Nodes, key string) {
 	tracer := rand.Text()
 	t.Put(keepers[0], key, tracer)
-	var isValue bool
 	t.Eventually(func() error {
-		paths := keepers.FilesHolding([]byte(tracer))
-		if len(paths) == 0 {
+		if len(keepers.FilesHolding([]byte(tracer))) == 0 {
 			t.Put(keepers[0], key, tracer)
 			return fmt.Errorf("a saved value is in no file of %v, so its absence would prove nothing", keepers)
 		}
-		isValue = filepath.Ext(paths[0]) == ".values"
 		return nil
 	})
 	t.Insist(func(ctx context.Context) error {
 		_, err := t.ClientOf(keepers[0]).Delete(ctx, key)
 		return err
 	})
-	if isValue {
-		// A dead value among live ones may stay for good, so it tells nothing of the pass.
-		t.awaitNewSegments(keepers)
-	} else {
-		t.AwaitErased(keepers[0], keepers, []byte(tracer))
-	}
+	t.AwaitErased(keepers[0], keepers, []byte(tracer))
 }
 
 // awaitNewSegments makes garbage until the keepers have none of the segments that they have now.

@@ -50,6 +50,8 @@ type Trial struct {
 	timeline  []string
 	report    Report
 	abandoned bool
+
+	separatesAll bool // every body is a value
 }
 
 // Report counts what a trial did.
@@ -92,6 +94,7 @@ func Run(options Options, script func(*Trial)) (Report, error) {
 		return Report{}, err
 	}
 	t := &Trial{Sharing: options.Sharing, Cluster: c, Random: rand.New(rand.NewPCG(options.Seed, 0)), Partitions: []string{load.KeyMark}}
+	t.separatesAll = tuning["separate_value_bytes"] == 1
 	var servers []clientv3.KV
 	var watchers []clientv3.Watcher
 	t.keepers = c.Machines().Keepers()

@@ -78,7 +78,8 @@ impl Importer {
                 return Err(Refusal::Busy);
             }
             has_begun.store(false, Relaxed);
-            _ = Box::pin(timeout(RETRY_INTERVAL, self.answered.notified())).await;
+            let pause = RETRY_INTERVAL.min(patience.saturating_sub(began.elapsed()));
+            _ = Box::pin(timeout(pause, self.answered.notified())).await;
             has_begun.store(true, Relaxed);
         }
     }

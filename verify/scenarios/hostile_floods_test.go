@@ -46,8 +46,8 @@ func TestHostileFloodsTakeLittleOfAKeepersTime(t *testing.T) {
 		{"small replies", all(bytes.Repeat(frame([]byte{7, 0, 0, 0, 0}), 10_000))},
 		// An opening without members, the runs of its chain, the rest of that, and a signature.
 		{"long chains", all(frame([]byte{1}, make([]byte, 7+1+5), binary.AppendUvarint(nil, runs), make([]byte, 2*runs+2+64+1)))},
-		// `Fragments`: a session, a range, one address, and its fragment.
-		{"bulk", all(frame([]byte{8}, make([]byte, 3+4), []byte{1, 0, 0, 1}, binary.AppendUvarint(nil, bulk), make([]byte, bulk)))},
+		// `Fragments`: a session, a range, one address, no handle, and its fragment.
+		{"bulk", all(frame([]byte{8}, make([]byte, 3+4), []byte{1, 0, 0, 0, 1}, binary.AppendUvarint(nil, bulk), make([]byte, bulk)))},
 		// Namesakes are refused unseen, but a true chain is verified before the signature is missed.
 		{"renewals", all(bytes.Repeat(frame(hostileRenewal(trueChain)), 100))},
 	}

@@ -1,5 +1,6 @@
 //! The audit trail's pages, in the real store.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -81,11 +82,12 @@ fn the_oldest_pages_go_by_size_or_by_time_served_and_never_by_the_clock() {
     assert_eq!(rig.rows(), 1);
 }
 
-/// One row is missing, or is that of another trail.
-struct Tampered<'a>(&'a Snapshot, Vec<u8>, Option<&'a Snapshot>);
+/// One row is missing, or is that of another trail. The last field says whether it was the last one asked for.
+struct Tampered<'a>(&'a Snapshot, Vec<u8>, Option<&'a Snapshot>, Cell<bool>);
 
 impl View for Tampered<'_> {
     fn get(&self, key: &[u8]) -> store::Result<Option<Row>> {
+        self.3.set(key == self.1);
         if key == self.1 { self.2.map_or(Ok(None), |it| it.get(key)) } else { self.0.get(key) }
     }
 
@@ -95,12 +97,12 @@ impl View for Tampered<'_> {
     }
 
     fn bodies(&self, rows: &[Row]) -> store::Result<Vec<Bytes>> {
-        let is_same =
-            |it: Row| it.head() == rows[0].head() && it.footprint(&[]) == rows[0].footprint(&[]);
-        self.2
-            .filter(|_| self.get(&self.1).unwrap().is_some_and(is_same))
-            .unwrap_or(self.0)
-            .bodies(rows)
+        let is_forged = match rows[0].head() {
+            // Filters have no heads to tell them apart. Each is read as soon as it is got.
+            [] => self.3.get(),
+            head => self.get(&self.1)?.is_some_and(|it| it.head() == head),
+        };
+        self.2.filter(|_| is_forged).unwrap_or(self.0).bodies(rows)
     }
 }
 
@@ -114,8 +116,12 @@ fn any_page_that_is_removed_or_replaced_is_noticed() {
     assert_eq!((verify(&view).next, verify(&other).next), (10, 10));
     for (kind, number) in itertools::iproduct!(*b"aA", 0..10_u64) {
         for forged in [None, Some(&other)] {
-            let found =
-                verify(&Tampered(&view, [&[kind][..], &number.to_be_bytes()].concat(), forged));
+            let found = verify(&Tampered(
+                &view,
+                [&[kind][..], &number.to_be_bytes()].concat(),
+                forged,
+                Cell::default(),
+            ));
             assert!(found.is_broken && [number, number.max(1)].contains(&found.next), "{number}");
         }
     }

@@ -4,6 +4,7 @@
 - [lying-to-the-tools](../lying-to-the-tools.md): what `recover`, `status` and `cert` took on an acceptor's word, and `declare-lost`.
 - [tools-and-values](../tools-and-values.md): salvaging values, records that are beyond saving, and auditing what releases tell.
 - [rehearsal](../rehearsal.md): following the runbook as a newcomer, and where it misled.
+- [operating-details](../operating-details.md): rare cases and constants that the manual leaves out.
 - [slips](../slips.md): refusing values that cannot be meant while stored files go on opening, when commands ask, and how much history is kept.
 - [ordinary-infrastructure](../ordinary-infrastructure.md): requests that are not gRPC, a stalled log, `/health`, slow names, and ends of connections.
 - [backups](../backups.md): a client that follows each shard, a copy that needs no history, and a chain of sealed entries.

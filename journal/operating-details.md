@@ -16,7 +16,7 @@ check. A node refuses a folder, or a peer, that disagrees with its `cluster.toml
 
 ## Changes of the file
 
-If `redeal` or `site-key` has nothing of its own to commit, as when it only waits, it leaves them out and says so.
+If `redeal` or `site-key` has nothing of its own to commit, as when it only waits, it leaves the administrator's edits out and says so.
 
 A value that cannot be meant is refused: a small size without its unit (`quota_bytes = 500`), a time that is far out of range or
 ambiguous (`history_age = "6m"`), a right that looks like a pattern, or one company or host in two spellings. A file with `format = 2`
@@ -66,7 +66,7 @@ A node that cannot open a file all the same, as when the whole machine has run o
 
 ## Stopping and starting a keeper
 
-After 1 s, a call that is still arriving, or a write that still waits for its turn, is refused with `there is no connection available`.
+A second after SIGTERM, a call that is still arriving, or a write that still waits for its turn, is refused with `there is no connection available`.
 It had no effect, and Go's client sends it to another keeper. After 3.5 s it closes the connections that are still in use. What the kernel has taken by then, up to 256 KiB
 besides what is in flight, still arrives. Any other call ends with UNAVAILABLE: a stock client takes a read to another keeper, and a write's outcome is unknown.
 
@@ -146,7 +146,7 @@ An acceptor that is known to have lied, to be damaged or to have come back empty
 never have been caught. The budget is two with the usual quorums.
 With others, `plan` says how many acceptors' disks a write outlives. Where that is one, a single name spends it all.
 
-It tells every running keeper of
+`declare-lost` tells every running keeper of
 each waiting shard in which they sit, and returns once those shards serve. After 30 s without progress
 (`--timeout`) it fails, and says what they wait for. It refuses an acceptor that is running, unless
 `status` names it. **Leave it running:** a declaration ends 3 s after the command last checked and repeated it. It also ends with its outage,

@@ -195,12 +195,27 @@ Judged by reading, by a tester who wrote none of these changes. The [sixth check
 | The census beside writes runs half of its seeds with 28 writes a step, and gains a test that outruns it. | The assertions are the same, and the loads heavier. |
 | A relay drops a new call whose caller has hung up behind a cut. | As strict: a real cut would never have delivered it. Calls that are under way are still held back. |
 
-The tester changed these, so they need another reader:
+That tester changed these. The verdicts are of an independent reading at e4f2d43d, which ran nothing.
 
-| what changed | why |
+| what changed | why | verdict |
+|---|---|---|
+| While a trial waits for a pass, it also overwrites small records (`makeGarbage`). | It made only large values, which bring on no pass over headers. So the wait rested on the rate of the load, and ran out in three rounds at a seventh of that rate, with the log still under its floor. The limit and the assertion are the same. | As strict. Only the way to the pass changed. |
+| `not-grpc` requires that a put is saved exactly if its status says so. `limits` has the limits that `init` now writes, and `slips` a pattern that is still refused. | The promises changed. | **Looser in one way.** Every request had to fail. Now any may succeed if it saves the put, even a malformed one, or one for v2 or gRPC-Web. A false success or a saved error still fails it, now for each request, and `cli/slips.rs` pins eleven refusals. The other two are as strict, and `limits` gains two cases. |
+| In `limits`, a call whose deadline passes while the harness is starved is not judged. | That is the harness's rule for every other time. Twenty slow puts had left under 5 s for a report that comes every 5 s. | **Looser on a starved machine,** and reported as unjudged. It takes both a timeout and starvation for a quarter of the time. What such a transaction saved is then not counted either, so a partial save would go unseen. |
+| Where every body is a value, a trial waits for new segments without first looking for its tracer. | Such a tracer is sealed, and could not be found. The wait is the one that it then had. | As strict. Every old segment of every shard must still go, and there must be some. |
+| With shards, `spread-pieces` cuts no link between keepers. | It required service of a keeper that was cut from a shard's leader, which the script never meant to stage. | Just with shards, though pieces between keepers are no longer lost there. **Without shards it changed too:** the sender's link to the leader, which it spared, can now be cut. That is harsher, looks unintended, and may report A6 broken for the same reason. |
+
+The same reading judged these. Of the files that are new since 3a2db216, it read only the changes named here.
+
+| what changed | verdict |
 |---|---|
-| While a trial waits for a pass, it also overwrites small records (`makeGarbage`). | It made only large values, which bring on no pass over headers. So the wait rested on the rate of the load, and ran out in three rounds at a seventh of that rate, with the log still under its floor. The limit and the assertion are the same. |
-| `not-grpc` requires that a put is saved exactly if its status says so. `limits` has the limits that `init` now writes, and `slips` a pattern that is still refused. | The promises changed. |
-| In `limits`, a call whose deadline passes while the harness is starved is not judged. | That is the harness's rule for every other time. Twenty slow puts had left under 5 s for a report that comes every 5 s. |
-| Where every body is a value, a trial waits for new segments without first looking for its tracer. | Such a tracer is sealed, and could not be found. The wait is the one that it then had. |
-| With shards, `spread-pieces` cuts no link between keepers. | It required service of a keeper that was cut from a shard's leader, which the script never meant to stage. |
+| Two hostile floods encode a fragment's absent handle. | As strict. The large head keeps its size, with a quarter fewer fragments. Both tests still require that keepers find them well formed. |
+| `Tampered`, in `audit_trail.rs`, forges a filter's body if that row was the last one asked for. | As strict. The old form could also forge a true filter of the same size. The search does read each filter at once, and the cases and assertion are the same. |
+| `await_trim_and_calm` and `one_provider_with_four_machines_forges_no_record` flush the audit trail. | As strict. Both need a log at rest, which a late page would disturb. The assertions are the same, and the trail must also verify. |
+| The secrecy audit's tap completes a fragment from its piece, and skips one whose piece never came. | Stricter. A skipped one has no bytes, and all pieces are checked for randomness and size. |
+| The test that refused a backup with erasures now restores one. | Just: that feature exists. It also requires that an old or missing list is refused. |
+| `-etcd-3.7` lets a transaction's error differ, and leaves out `keys_only` beside leases. | As strict without that flag, which is off by default. |
+| The promise check's load also uses gzip and JSON. `etcdctl`'s leases must work, and each refusal has its own hint. | As strict, over more forms. |
+| Three fuzz targets get 200 inputs in the short run, not 5,000, and `index-files` is not pinned. | All three are new since 3a2db216. The older targets keep their counts. |
+| Acceptors' tests read `firm_end`, and the power cuts compare both secured ends. The bulk supply has more values. | As strict, or stricter. |
+| The plans' figures, refused patterns, a line number and the message about compression. | They follow the product, and are still matched exactly. |

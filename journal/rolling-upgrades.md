@@ -31,7 +31,7 @@ The release that is running decides whether the next can be rolled out, so the m
 
 There is no next release, and a switch in the program that pretends to be one would test the switch. `scripts/rolling-upgrade` instead edits a copy of the source:
 another number, one more protocol, and in that protocol one more byte on each connection, which breaks a link to a node that does not expect it.
-With one shard and with three, 169,211 requests were all answered through 60 restarts and eight killed leaders.
+With one shard and with three, 169,211 requests were all answered through some 60 restarts and eight killed leaders.
 It takes a second build, so it is outside `./check`. The rule of the hello, the census and the refusals are inside.
 
 Not shown: a change of the data format in a rolling upgrade. `stamp::claim` raises a stamp at the start, which is right for v8, whose upgrade stops all nodes.

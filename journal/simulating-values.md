@@ -54,7 +54,7 @@ With that fix alone the seed takes the same course up to the restart, and passes
 
 We then ran 300,000 more, after that fix and other work on the keeper, and three failed, all with liars. Seeds 54547 and 62560 are the last two rows above.
 **Seed 35032 lost a committed slot, by the fault of the simulated operator.** Its quorums had a budget of one. One acceptor lied, and the operator declared another lost:
-the false word that [`declare-lost`](../docs/operations.md#declare-lost) warns of. It is meant never to give that, and now declares liars first (eab7321).
+the false word that [`declare-lost`](../docs/operations/recovery.md#declare-lost) warns of. It is meant never to give that, and now declares liars first (eab7321).
 Each of the three passes on the code that failed, with its fix added.
 
 With all those fixes, 440,000 seeds ran clean: 300,000 with liars, 60,000 with liars and moves, and 80,000 with neither. The full million has not been repeated.

@@ -9,7 +9,7 @@ low on space, since the half-empty keeper is the one with room.
 **Cause.** Each rule had its own idea of who could lead. Heirs were chosen without regard to values, and a candidate that waited for values held on.
 
 **Fix.** `keeper/keeper/fitness.rs` decides whether a keeper could commit a write now, and all the rules use that.
-[The architecture](../../docs/architecture.md#a-slow-leader) lists them. They also cover a keeper that lacks a few values
+[The architecture](../../docs/leadership.md#replacing-a-leader) lists them. They also cover a keeper that lacks a few values
 beside one that lacks most, and whole keepers that cannot hear the one that leads.
 
 **Tests.** `AKeeperInMidRefillDoesNotKeepTheLead`, `APowerCutInMidRefill` and `AFullLeaderDoesNotGiveWayToAKeeperInMidRefill` on real processes.

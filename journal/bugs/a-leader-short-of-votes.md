@@ -9,7 +9,7 @@ kept the lead from a keeper that reached six. So did a leader whose own disk hun
 
 **Fix.** A leader tells the acceptors that take its writes from those that only answer. If it is short of votes, it gives way to a keeper
 that has five without the latter, and remembers them, so that the lead does not come back. Keepers that it cannot hear learn from the acceptors
-that they may try. See [the architecture](../../docs/architecture.md#a-slow-leader). Two liars alone cannot move the lead, since five acceptors then still take writes.
+that they may try. See [the architecture](../../docs/leadership.md#replacing-a-leader). Two liars alone cannot move the lead, since five acceptors then still take writes.
 
 **Tests.** `ALeaderWithoutAQuorumGivesWayToAKeeperWithOne`, `AHungLeaderThatHearsNoStandbyIsReplaced`, `ShortOfVotesBesideAHungDisk` and `ShortOfVotesBesideAFullDisk`
 on real processes. In the simulator, `story/fitness_scripts.rs`, and some seeds have a lasting cut beside a hung acceptor.

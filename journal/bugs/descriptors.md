@@ -8,7 +8,7 @@
 **Cause.** Nothing knew the limit. Each folder kept 128 files open, the client and peer ports accepted without bound, a client could keep any number of connections,
 and a keeper tied up some thirty sockets for each stream to a peer that never answered.
 
-**Fix.** The crate `descriptors` divides the limit, which it reads afresh each time. [operations.md](../../docs/operations.md#open-files) has the shares.
+**Fix.** The crate `descriptors` divides the limit, which it reads afresh each time. [operating-details.md](../operating-details.md#open-files) has the shares.
 
 - What a node cannot do without follows from its layout (`blindlog/src/process/open_files.rs`), and is planned again when shards move. Too low a limit is an error at start.
 - Tables of the index are counted as they come, and the shares shrink. With fewer than 128 to spare the keeper is low on space, so puts are refused.

@@ -7,7 +7,7 @@ crashes then stopped all puts. `rebalance` gave up working keepers for newcomers
 
 **Cause.** `status` counted every keeper that answered and had the site key, and every acceptor that voted. A move waited only for the newcomer's log.
 
-**Fix.** Both go by [whether a keeper is fit](../../docs/architecture.md#a-slow-leader), and has room. An acceptor that is low on space is no spare.
+**Fix.** Both go by [whether a keeper is fit](../../docs/architecture/repair.md#a-keeper-lacks-values), and has room. An acceptor that is low on space is no spare.
 A keeper that misses some acceptors counts only as far as it would still have five. Room is not asked of the others when the keeper that leaves has none itself.
 
 **Tests.** `AKeeperThatReachesNoProviderIsNoSpare`, `NodesThatAreLowOnSpaceAreNoSpares` and `NoKeeperMakesWayForOneThatReachesNoProvider` on real processes,

@@ -57,7 +57,8 @@ func notGRPC(r *run) {
 			if err == nil && response.StatusCode < 400 {
 				saved = 1
 			}
-			r.judge("L16", hasCount(kv, key, saved), "%s %s as %q, by %s: %s", it.method, it.path, it.contentType, way, outcome)
+			mayBeSaved := it.path == "/v3/kv/put" && it.contentType != "application/grpc" && strings.HasPrefix(way, "https") && strings.TrimSpace(it.body) == json
+			r.judge("L16", (saved == 0 || mayBeSaved) && hasCount(kv, key, saved), "%s %s as %q, by %s: %s", it.method, it.path, it.contentType, way, outcome)
 			await(patience, 0.1, func() bool { _, err := transact(kv, do(deleteOp(key))); return err == nil })
 		}
 	}

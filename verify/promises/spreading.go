@@ -20,7 +20,7 @@ func lostPieces(r *run) {
 	for trial := range 8 {
 		leader := r.leader()
 		sender := r.keepers().except(leader).pick(1)
-		others := r.all().except(sender...)
+		others := r.all().except(leader, sender[0])
 		if r.shards > 1 { // every keeper leads, and one that is cut from a leader cannot serve that shard
 			others = r.acceptors()
 		}

@@ -1,4 +1,4 @@
-// Machines that are slow and not dead. See docs/architecture.md, "A slow leader".
+// Machines that are slow and not dead. See docs/leadership.md, "Replacing a leader".
 
 package scenarios
 

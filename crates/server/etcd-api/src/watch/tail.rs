@@ -56,11 +56,12 @@ pub struct Lull {
 impl Tail {
     /// `snapshot` is confirmed and at `revision`. `store` was the keeper's before it was asked for.
     pub fn start(keeper: Handle, store: u32, snapshot: Snapshot, revision: i64) -> Arc<Self> {
-        let recent = Recent::after(revision);
+        // The state's snapshot may be renewed before the task first runs, so that gets its own.
+        let (recent, from) = (Recent::after(revision), (snapshot.clone(), revision));
         let state =
             State { snapshot, recent, sleepers: Sleepers::default(), used_at: Instant::now() };
         let tail = Arc::new(Self(Mutex::new(Some(state))));
-        tokio::spawn(tail.clone().run(keeper, store));
+        tokio::spawn(tail.clone().run(keeper, store, from));
         tail
     }
 
@@ -106,17 +107,20 @@ impl Tail {
         Ok(Lull { quiet_until, has_news })
     }
 
-    async fn run(self: Arc<Self>, keeper: Handle, store: u32) {
-        self.follow(&keeper, store).await;
+    async fn run(self: Arc<Self>, keeper: Handle, store: u32, from: (Snapshot, i64)) {
+        self.follow(&keeper, store, from).await;
         if let Some(state) = self.0.lock().take() {
             state.sleepers.wake_all(state.recent.revision());
         }
     }
 
-    async fn follow(self: &Arc<Self>, keeper: &Handle, store: u32) -> Option<()> {
+    async fn follow(
+        self: &Arc<Self>,
+        keeper: &Handle,
+        store: u32,
+        (mut seen, mut revision): (Snapshot, i64),
+    ) -> Option<()> {
         let mut applied = keeper.applied();
-        let first = |state: &State| (state.snapshot.clone(), state.recent.revision());
-        let (mut seen, mut revision) = self.0.lock().as_ref().map(first)?;
         let is_in_use =
             |state: &State| !state.sleepers.is_empty() || state.used_at.elapsed() < LINGER;
         while self.0.lock().as_ref().is_some_and(is_in_use) {

@@ -20,9 +20,14 @@ Against ten machines. The repairs are of 200,000 records of 8 KiB, with each kee
 | An acceptor receives, at 200 writes/s | 0.61 MB/s | 0.63 |
 | It sends | 47 kB/s | 41 |
 | A keeper's memory, with 40 million small records | 2.1 GB | 1.4 to 2.1 |
+| With 5.8 GB of records and history, after two minutes of overwrites | 1.6 GB | 1.2 to 1.3 |
+| Its disk then, without the reserve | 11.7 GB | 10.6 at most |
+| An acceptor's | 3.8 GB | 3.5 at most |
 | A keeper is refilled | 31 s | 31 |
-| An acceptor | 11 s | 10 |
+| An acceptor is refilled | 11 s | 10 |
 | All keepers are whole | 61 s | 56 |
+
+Memory misses the aim of 20%, on the safe side: `plan` counts all of `cache_bytes`, which these loads did not fill.
 
 **Wrong at first:** we foretold 31 s for the last. The first keeper sends each value to both others over the one link.
 

@@ -1,7 +1,7 @@
 # From ten machines to eighty
 
 Keepers had 8 cores and acceptors 2, in five zones with the `larkspur` round trips. The VMs talk
-through a tunnel that uses their own cores. [docs/shards.md](../docs/shards.md) has the summary.
+through a tunnel that uses their own cores.
 
 ## One shard, and what its links allow
 
@@ -94,3 +94,46 @@ that slot 0 "may have been acknowledged but has too few shares left". The script
 between runs, not quite at once, under one cluster id. The first ballot of the "new" cluster was 32:
 a keeper of the last run had lived long enough to be heard. Seven emptied acceptors are past the
 budget, so waiting was right.
+
+## The summary of those runs
+
+The load was `blindlog bench`'s default, with one read to two writes. Each row is one run. [Later runs](ten-machines.md#forty-machines) have their own entry.
+
+### By size
+
+Three shards for each ten machines, ten or twelve seconds from empty, so without cleaning. Use is
+the mean for one machine at the most that was acknowledged.
+
+| machines | writes/s, none refused | p99 there | most writes/s | of linear | keeper: cores, memory, in, out | acceptor: cores, memory, in |
+|--:|--:|--:|--:|--:|---|---|
+| 10 | 20,000 | 70 ms | 24,600 | | 2.7, 500 MB, 218, 339 MB/s | 0.3, 48 MB, 69 MB/s |
+| 20 | 37,500 | 431 ms | 37,500, not pushed further | 76% | 2.2, 440 MB, 191, 280 MB/s | 0.3, 48 MB, 51 MB/s |
+| 40 | 63,400 | 592 ms | 70,900 | 72% | 2.1, 540 MB, 165, 249 MB/s | 0.3, 51 MB, 49 MB/s |
+| 80 | 95,300 | 586 ms | 128,300 | 65% | 2.1, 630 MB, 142, 217 MB/s | 0.2, 52 MB, 45 MB/s |
+
+The aim was 75% of linear, and it is missed from 40 machines on. The tunnel pays by the packet, and
+with more keepers, fewer forwarded requests share one. The same 80 machines took **206,000 records
+a second** in transactions of ten, and 40 took 97,000.
+
+### Larkspur's peak, on 80 machines that hold 105 GB
+
+40,000 writes/s and 20,000 reads/s. The p99 is that of writes, for the worst client in each second.
+
+| | writes/s | p99, most seconds | failed |
+|---|--:|--:|---|
+| All well | 40,000 | 51 to 60 ms | none |
+| A leader's machine vanishes | 38,000 for a second | back after 2 s | 4,200, nearly all of unknown outcome |
+| Then provider-a does too | 40,000 | 70 to 86 ms | none |
+| Both come back | 40,000 | 200 ms for 3 s | 116 |
+
+So the rate holds, and 50 ms is missed. After 100 s the keepers' 24 GB disks were full, and writes
+to some shards were refused.
+
+### Moving and rebuilding
+
+- From 40 machines to 80, with 26 GB of records and 12,000 writes/s: 120 moves in 2 min 34 s. No
+  request failed, and p99 was 78 ms.
+- 12.8 million records, 105 GB, were loaded in 62 s and read back in 25 s, and again after all that
+  follows.
+- Under 20,000 writes/s, an emptied acceptor had its 7.7 GiB back in **35 s**, and an emptied keeper
+  its 20 GiB in **100 s**. The other keepers' disks were still nearly full, and 4% of writes were refused.

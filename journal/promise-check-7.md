@@ -3,9 +3,9 @@
 An independent check of six votes, spread values, large transactions and deletes, leases, erasure, the audit trail, wildcard rights and the JSON gateway.
 The tester wrote none of these. Each was tried on real processes as it came, on three cores of a machine with a load average of 120 to 440.
 
-**No write was lost. One wrong answer was found, and is fixed.** These runs were of single scenarios, on several builds. **They are not a run of the whole list,** which now has 113 promises and takes 112 runs:
+**No write was lost. Two wrong answers were found, and are fixed.** The single scenarios below ran on several builds. The whole list, of 113 promises, [then ran at 1c03cf06](#the-whole-list):
 
-    ./promise-check -seed 26700 -parallel 10 -earlier path/to/blindlog-a8e91248
+    ./promise-check -seed 26700 -parallel 12 -earlier path/to/blindlog-a8e91248
 
 ## What broke
 
@@ -13,7 +13,18 @@ The tester wrote none of these. Each was tried on real processes as it came, on 
 |---|---|---|
 | A large delete's answer named a revision after a put that had waited for its range. A client that watched from there never heard of that record. | Reading, then `large-delete`, in both trials that were answered | Fixed. The scenario then held. |
 | With five acceptors, a term was never established if it learned that its recovered slots were committed just after an opening that called them local. | Reading | Fixed, with the script `local_slot_found_committed_holds_up_no_opening`. |
+| Watches missed some dozens of revisions just after a keeper began to serve them. | `odd-tuning`, in the whole list | Fixed. |
 | A backup that ends in the middle of a large delete restores a part of its range. | Reading | Not tried. |
+
+## The whole list
+
+112 runs recorded 2,045,952 requests in 640 s. 111 held, among them `limits`, `json-failovers-shards` and `spread-pieces-shards`, which are described below as not run again. Twenty promises have no scenario.
+The last quarter of the runs overlapped the build of the fix below, so some used that program.
+
+**`odd-tuning` broke W1,** and with it L2, O8 and M1. After all keepers were rebuilt from shares, one watch missed seven changes between revisions 13,343 and 13,373.
+The rebuild was not the cause. For erasure, each new watch renews the snapshot of its keeper's tail. The tail's task took its starting place from that same field, so a second watch
+that came before the task first ran made it skip the batches in between. Every restart of a keeper with several watchers could do that. The task now gets its starting place as an argument.
+`TestWatchesThatBeginTogetherAtAFreshKeeperMissNothing` failed in two of four runs before the fix, with eight restarts in each. It now makes twenty.
 
 ## Six votes
 

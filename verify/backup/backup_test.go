@@ -246,3 +246,47 @@ func TestABundleIsRestoredAsOneTransaction(t *testing.T) {
 		}
 	}
 }
+
+// Long keys make a delete that goes in 700 pieces, one with each batch.
+func TestATimeInTheMiddleOfALargeDeleteHasAllOfItsRangeOrNone(t *testing.T) {
+	t.Parallel()
+	s, v := startSite(t, cluster.Options{Tuning: map[string]any{"history_bytes": 1 << 30}}), newVault(t)
+	for first := 0; first < 700; first += 35 {
+		var puts []clientv3.Op
+		for number := range 35 {
+			puts = append(puts, put(fmt.Sprintf("long/%030000d", first+number), 1))
+		}
+		s.do(puts...)
+	}
+	s.admit(0, 1)
+	right, following := s.records("patient/"), v.backUp(s, "--follow")
+	following.says("Following")
+	ctx, cancel := context.WithCancel(t.Context())
+	pieces := s.client.Watch(ctx, "long/", clientv3.WithPrefix(), clientv3.WithRev(right[0].ModRevision))
+	go func() {
+		for ; ctx.Err() == nil; time.Sleep(time.Second) {
+			if _, err := s.client.Delete(ctx, "long/", clientv3.WithPrefix()); err == nil {
+				return
+			}
+		}
+	}()
+	var at string
+	for deleted := 0; deleted < 700; {
+		piece := <-pieces
+		must(t, piece.Err())
+		if deleted < 350 {
+			at = time.Now().Format(time.RFC3339Nano)
+		}
+		deleted += len(piece.Events)
+	}
+	cancel()
+	following.kill()
+	v.backUp(s).succeeds(upToDate)
+
+	s.loseAllData()
+	t.Log(v.restore(s, "--at", at).succeeds("open to clients"))
+	requireSame(t, s.records("patient/"), right, true)
+	if left := len(s.records("long/")); left != 0 && left != 700 {
+		t.Fatalf("%d of the 700 are back", left)
+	}
+}

@@ -143,6 +143,7 @@ func TestNoRestoreUndoesAnErasure(t *testing.T) {
 	s.run("erase", "--prefix=patient/1/").fails("would erase 19 records")
 	requireSame(t, s.records(""), before, true)
 	s.run("erase", "--prefix=patient/1/", "--yes", "--no-wait").succeeds("Erased 19 records")
+	s.run("erase", "--prefix=patient/1", "--yes").fails(`Did you mean "patient/1/"?`)
 	nightly.backUp(s).succeeds(upToDate)
 	stale.restore(s, "--prefix=patient/1/", "--yes").fails("Leaving out what was erased")
 	requireSame(t, s.records(""), without("patient/1/", before), true)

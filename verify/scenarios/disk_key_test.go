@@ -92,6 +92,13 @@ func TestOnlyTheRightDiskKeyStartsAKeeperAndNoOtherHarmsIt(t *testing.T) {
 	must(t, os.WriteFile(key, []byte("\ufeff"+strings.ToUpper(string(first[:64]))+"\r\n"), 0o600))
 	opens()
 
+	// A copy of the folder may leave out the keyring.
+	left, _ := filepath.Glob(filepath.Join(keeper.Data(), "*.keyring"))
+	must(t, os.Rename(left[0], elsewhere+"ring"))
+	refuses("keyring file is missing. Nothing was changed")
+	must(t, os.Rename(elsewhere+"ring", left[0]))
+	opens()
+
 	// First the file gets a new key, and then a command does.
 	rotate := func(flags ...string) error {
 		arguments := append([]string{"disk-key", "rotate", "--config", c.Config(), "--node", keeper.Name}, flags...)

@@ -144,8 +144,13 @@ impl Sealer {
         Nonce::assume_unique_for_key(bytes)
     }
 
+    /// Whether a sealed value has its own key, and so is not erased by forgetting that elsewhere.
+    pub fn includes_key(self) -> bool {
+        self.sharing == Sharing::Shamir
+    }
+
     fn key_bytes(self) -> usize {
-        if self.sharing == Sharing::Shamir { ValueKey::BYTES } else { 0 }
+        if self.includes_key() { ValueKey::BYTES } else { 0 }
     }
 }
 

@@ -53,6 +53,7 @@ pub struct Connection {
     pub receipts: Receipts,
     /// False once GOAWAY has been sent.
     pub is_open: AtomicBool,
+    pub has_copied_trail: Arc<AtomicBool>,
     first_call_at: OnceLock<Instant>,
     pub sending: Progress,
     receiving: Progress,
@@ -104,6 +105,7 @@ impl Connection {
             keepalive: Keepalive::default(),
             receipts: Receipts::default(),
             is_open: AtomicBool::new(true),
+            has_copied_trail: Arc::default(),
             first_call_at: OnceLock::new(),
             sending,
             receiving,

@@ -4,10 +4,8 @@
 //! each batch, at a revision of its own, whoever leads. Until the last piece, every request that
 //! touches the range is told to wait. So no present state shows a part of it, and other keys go on.
 
-use std::collections::VecDeque;
-
 use bytes::Bytes;
-use etcd_proto::{DeleteRangeRequest, DeleteRangeResponse};
+use etcd_proto::{DeleteRangeRequest, DeleteRangeResponse, KeyValue};
 use prost::Message;
 use serde::{Deserialize, Serialize};
 use store::{Error, Transaction, View};
@@ -18,12 +16,14 @@ use crate::rows::{self, Counters, KEY_BYTES_MAX, Latest, inconsistent, open_end}
 use crate::write::Writing;
 use crate::{Failure, Rejection, Request, Span, rejection};
 
-/// Opens the command, and the keys of both rows.
+/// Opens the command, and the keys of all its rows.
 pub(crate) const DELETION: u8 = b'd';
 const ROW: &[u8] = b"d";
-const ENDS: &[u8] = b"de";
-/// For tries with request ids. So many deletions take longer than an id is kept.
-const ENDS_KEPT: usize = 1024;
+/// And then the last revision before it began.
+const NOTE: &[u8] = b"dn";
+const NOTES_END: &[u8] = b"do";
+/// Even if they are compacted, for tries with request ids. So many deletions take longer than an id is kept.
+const NOTES_KEPT: usize = 1024;
 
 /// Up to so many are deleted at one revision, unless their keys are long.
 pub(crate) const KEYS_AT_ONCE: usize = 250_000;
@@ -43,9 +43,16 @@ struct Deletion {
     next: Bytes,
 }
 
-/// The revisions before and after each of the last deletions.
-#[derive(Default, Serialize, Deserialize)]
-struct Ends(VecDeque<(i64, i64)>);
+/// Outlasts a deletion, for its client and for backups.
+#[derive(Serialize, Deserialize)]
+struct Note {
+    /// These three are the [`Deletion`]'s.
+    revision: i64,
+    start: Bytes,
+    end: Bytes,
+    /// That of the last piece, once there is one.
+    ended: Option<i64>,
+}
 
 /// Whether this is the response to a DeleteRange that has only begun. Its header has the revision
 /// before that, negated.
@@ -69,13 +76,26 @@ pub(crate) fn finish(command: &[u8], tx: &Transaction) -> Result<Bytes, Failure>
     }
     let begun = DeleteRangeResponse::decode(&command[1..]).or(Err(Rejection::Malformed))?;
     let revision = begun.header.unwrap_or_default().revision.saturating_neg();
-    if let Some((_, end)) = Ends::load(tx)?.0.into_iter().find(|it| it.0 == revision) {
-        Ok(rejection::accept(&DeleteRangeResponse { header: header(end), ..begun }))
-    } else if Counters::load(tx)?.is_deleting {
-        Err(Rejection::Deleting.into())
-    } else {
-        Err(Rejection::AnswerGone { revision, succeeded: true }.into())
+    match tx.get(&note_key(revision))?.as_ref().map(rows::decode).transpose()? {
+        Some(Note { ended: Some(end), .. }) => {
+            Ok(rejection::accept(&DeleteRangeResponse { header: header(end), ..begun }))
+        }
+        Some(_) => Err(Rejection::Deleting.into()),
+        None => Err(Rejection::AnswerGone { revision, succeeded: true }.into()),
     }
+}
+
+/// Each deletion whose pieces come at `revision` or later, as one change at the first revision that
+/// could have a piece. A backup that has this change need never restore a part of the range.
+pub(crate) fn whole_ranges(view: &impl View, revision: i64) -> Result<Vec<KeyValue>, Error> {
+    let notes = view.scan(&note_key(revision.max(1) - 1), Some(NOTES_END));
+    let change = |Note { revision, start, end, .. }| KeyValue {
+        key: start,
+        range_end: end,
+        mod_revision: revision + 1,
+        ..Default::default()
+    };
+    notes.map(|found| rows::decode(&found?.1).map(change)).collect()
 }
 
 pub(crate) fn begin(delete: &DeleteRangeRequest, tx: &mut Transaction) -> Result<Bytes, Failure> {
@@ -88,7 +108,12 @@ pub(crate) fn begin(delete: &DeleteRangeRequest, tx: &mut Transaction) -> Result
         [&delete.key, &delete.range_end].map(|it| it.slice(..it.len().min(KEY_BYTES_MAX + 1)));
     let counter = Counter::new(tx, &counters, counters.revision);
     let deleted = counter.count(start.clone(), open_end(&end))?;
-    Deletion { revision: counters.revision, next: start.clone(), start, end }.save(tx);
+    let compacted = tx.scan(NOTE, Some(&note_key(counters.compacted.max(1) - 1)));
+    let compacted = compacted.map(|found| Ok(found?.0)).collect::<Result<Vec<_>, Error>>()?;
+    compacted.iter().rev().skip(NOTES_KEPT).for_each(|key| tx.delete(key));
+    let deletion = Deletion { revision: counters.revision, next: start.clone(), start, end };
+    deletion.save(tx);
+    deletion.note(None, tx);
     Counters { is_deleting: true, ..counters }.save(tx);
     let header = header(-counters.revision);
     Ok(rejection::accept(&DeleteRangeResponse { header, deleted, prev_kvs: Vec::new() }))
@@ -114,20 +139,15 @@ pub(crate) fn advance(writing: &mut Writing) -> Result<(), Failure> {
     match next {
         Some(next) => Deletion { next, ..deletion }.save(writing.tx),
         None => {
-            let mut ends = Ends::load(writing.tx)?;
-            ends.0.push_front((deletion.revision, writing.counters.revision));
-            ends.0.truncate(ENDS_KEPT);
-            writing.tx.put(ENDS, &rows::encode(&ends), Bytes::new());
+            deletion.note(Some(writing.counters.revision), writing.tx);
             writing.tx.delete(ROW);
         }
     }
     Ok(())
 }
 
-impl Ends {
-    fn load(view: &impl View) -> Result<Self, Error> {
-        view.get(ENDS)?.map_or(Ok(Self::default()), |row| rows::decode(&row))
-    }
+fn note_key(revision: i64) -> Vec<u8> {
+    [NOTE, &revision.to_be_bytes()].concat()
 }
 
 impl Deletion {
@@ -137,6 +157,12 @@ impl Deletion {
 
     fn save(&self, tx: &mut Transaction) {
         tx.put(ROW, &rows::encode(self), Bytes::new());
+    }
+
+    fn note(self, ended: Option<i64>, tx: &mut Transaction) {
+        let Self { revision, start, end, .. } = self;
+        let note = rows::encode(&Note { revision, start, end, ended });
+        tx.put(&note_key(revision), &note, Bytes::new());
     }
 
     fn touches(&self, span: &Span) -> bool {

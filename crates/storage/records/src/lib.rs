@@ -145,7 +145,7 @@ impl Records {
         }
         let was_loading = Counters::load(tx)?.is_loading;
         let history_age = *self.history_age.lock();
-        let reply = load::execute(command, tx, history_age, &self.lease_clock)?;
+        let reply = load::execute(command, tx, history_age, &self.lease_clock, &self.trail)?;
         let has_begun = !was_loading && Counters::load(tx)?.is_loading;
         if let Some(key) = self.shard_key.as_ref().filter(|_| has_begun) {
             shard_key::save(key, tx);

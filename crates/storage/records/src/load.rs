@@ -46,6 +46,7 @@ struct Loading<'a> {
     state: LoadState,
     history_age: Duration,
     lease_clock: &'a LeaseClock,
+    trail: &'a trail::Ledger,
 }
 
 pub(crate) fn execute(
@@ -53,6 +54,7 @@ pub(crate) fn execute(
     tx: &mut Transaction,
     history_age: Duration,
     lease_clock: &LeaseClock,
+    trail: &trail::Ledger,
 ) -> Result<Bytes, Failure> {
     let request = LoadRequest::decode(command.slice(1..)).or(Err(Rejection::Malformed))?;
     let (counters, stored) = (Counters::load(tx)?, decode(tx.get(&[LOAD])?)?);
@@ -69,7 +71,8 @@ pub(crate) fn execute(
         if decode(tx.under_open(&[LOAD])?)?.phase != stored.phase {
             return Err(Rejection::Unfinished.into());
         }
-        let mut loading = Loading { tx, counters, state: state.clone(), history_age, lease_clock };
+        let mut loading =
+            Loading { tx, counters, state: state.clone(), history_age, lease_clock, trail };
         loading.take(request.run, step)?;
         if counters.is_loading || loading.counters.is_loading {
             loading.counters.save(loading.tx);
@@ -104,6 +107,15 @@ impl Loading<'_> {
             {
                 for lease in it.leases {
                     leases::load(self.tx, self.lease_clock, lease.id, Some(lease.ttl))?;
+                }
+            }
+            (Step::Trail(it), Phase::Records | Phase::Changes)
+                if it.pages.len() <= LOAD_ROWS_MAX =>
+            {
+                for page in it.pages {
+                    if !self.trail.append(&page, self.tx)? {
+                        return Err(Rejection::Malformed.into());
+                    }
                 }
             }
             (Step::Compact(revision), Phase::Changes) if revision <= self.state.revision => {

@@ -6,7 +6,7 @@
 //! | `b` + partition |          |           |
 //! | `c`         | [`Counters`] |           |
 //! | `e`, and more | [erasures](crate::erasure) | |
-//! | `d`, `de`   | [large deletes](crate::deletion) | |
+//! | `d`, and more | [large deletes](crate::deletion) | |
 //! | `i`, and more | [request ids](crate::ids) | |
 //! | `k` + key   | [`Latest`]   |           |
 //! | `l`         | the state of [a load](crate::load) | |

@@ -63,7 +63,7 @@ pub trait Disk: Send + Sync {
         self.remove(name)
     }
 
-    /// The former names of the retired files that linger. One that an earlier run left has none.
+    /// The former names of the retired files that linger. One that an earlier run left has an empty one.
     fn lingering(&self) -> Vec<Arc<str>> {
         Vec::new()
     }

@@ -84,7 +84,7 @@ pub use disk::{Disk, File, RealDisk, WriteBuffer};
 pub use journal::{Companion, as_replayed, is_journal, replay};
 pub use keyring::{Cipher, CipherId, KeyBytes, Keyring};
 pub use log::{Log, Options};
-pub use name::check_name;
+pub use name::{check_name, is_encrypted};
 pub use reader::{Found, Reader};
 pub use reclaimer::Reclaimer;
 pub use salt::{MAC_BYTES, Salt, without_salt};

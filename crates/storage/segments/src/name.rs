@@ -30,6 +30,11 @@ pub fn check_name(name: &str) -> Result<()> {
     Name::parse(name).map(drop)
 }
 
+/// Whether this is the name of a segment that opens only with a keyring.
+pub fn is_encrypted(name: &str) -> bool {
+    matches!(Name::parse(name), Ok(Some(Name { is_encrypted: true, .. })))
+}
+
 impl Name {
     /// `None` if the file is no segment at all.
     pub fn parse(text: &str) -> Result<Option<Self>> {

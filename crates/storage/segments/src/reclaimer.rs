@@ -29,8 +29,11 @@ impl Reclaimer {
     /// Brings [`Reader::purged_below`] up to date.
     pub fn take_stock(&self) {
         let spares = self.0.disk.lingering();
-        let spares =
-            spares.iter().map(|name| Name::parse(name).ok().flatten().map_or(0, |name| name.first));
+        // A spare of another kind holds no entries, but one that an earlier run left may.
+        let spares = spares.iter().filter_map(|name| match Name::parse(name) {
+            Ok(Some(name)) => Some(name.first),
+            _ => name.is_empty().then_some(0),
+        });
         let mut catalog = self.0.catalog.lock();
         let oldest = catalog.sealed().first().map(|segment| segment.name.first);
         let tail = catalog.tail.as_ref().map(|tail| tail.first);

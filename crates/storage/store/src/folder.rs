@@ -55,6 +55,12 @@ impl Folder {
         Ok(Self::new(Arc::new(disk), Arc::new(index), options))
     }
 
+    /// Whether there is a store at `path` whose log opens only with its keyring. It changes nothing.
+    pub fn is_encrypted(path: &Path) -> bool {
+        let mut files = std::fs::read_dir(path.join("log")).into_iter().flatten().flatten();
+        files.any(|file| segments::is_encrypted(&file.file_name().to_string_lossy()))
+    }
+
     pub fn new(disk: Arc<dyn Disk>, index: Arc<dyn Index>, options: Options) -> Self {
         Self { index, disk, options, opened: Arc::default() }
     }
@@ -174,7 +180,7 @@ impl Folder {
                 writers: writers.clone(),
                 disk: disk.clone(),
             },
-            maintainer: Maintainer::new(shared.clone(), writers, disk, index, commit_file),
+            maintainer: Maintainer::new(shared.clone(), writers, disk, index, commit_file)?,
             reader: Reader { shared },
         };
         store.maintainer.measure_space()?;

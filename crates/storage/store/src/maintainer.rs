@@ -66,11 +66,11 @@ impl Maintainer {
         disk: Arc<dyn Disk>,
         index: Arc<dyn Index>,
         commit_file: Option<CommitFile>,
-    ) -> Self {
+    ) -> Result<Self> {
         let saved = shared.state().checkpoint.mark().chain.clone();
         let reclaimer = writers.lock().as_ref().expect("the store is being opened").log.reclaimer();
-        Self {
-            collector: Collector::new(shared.clone()),
+        Ok(Self {
+            collector: Collector::new(shared.clone())?,
             since_mark: Duration::ZERO,
             since_expiry: Duration::ZERO,
             saving_to: saved.end(),
@@ -88,7 +88,7 @@ impl Maintainer {
             reclaimer,
             disk,
             index,
-        }
+        })
     }
 
     /// Says that time has passed, which paces the scrub and the watch on free space.
@@ -148,6 +148,9 @@ impl Maintainer {
         self.adopt_checkpoint()?;
         self.save_checkpoint()?;
         self.collector.learn(self.durable_end(&self.shared.state()), self.ticked)?;
+        if self.collector.purge(self.durable_end(&self.shared.state()))? {
+            self.with_writers(|it| it.values.close())?;
+        }
         self.record_commit()?;
         self.collector.compact()?;
         self.trim()?;
@@ -292,6 +295,7 @@ impl Maintainer {
         if self.ticked {
             self.reclaimer.take_stock();
             let purged = self.shared.entries.log.purged_below().min(self.index.purged_below().0);
+            let purged = purged.min(self.collector.purged_below().0);
             self.shared.purged_below.store(purged, Ordering::Relaxed);
         }
         Ok(())

@@ -259,8 +259,7 @@ impl Reader {
         self.shared.entries.bytes_on_disk()
     }
 
-    /// No file has a row that was deleted below this slot, or the key of its value. With `shamir`
-    /// that key also lies beside the value, until its file is compacted.
+    /// No file has a row that was deleted below this slot, or the key of its value.
     pub fn purged_below(&self) -> Slot {
         Slot(self.shared.purged_below.load(Ordering::Relaxed))
     }

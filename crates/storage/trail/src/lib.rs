@@ -19,7 +19,7 @@ pub use event::{Action, Branch, Call, Ending, Event, Keys, Outcome, Touch, Touch
 pub use ledger::{APPEND, GIVE_UP, Ledger, Link, Retention};
 pub use page::{Page, Who};
 pub use recorder::{Book, Entry, Recorder, Sheet};
-pub use search::{Found, Query, Search};
+pub use search::{Copied, Found, Purpose, Query, Search};
 
 use serde::Serialize;
 

@@ -62,8 +62,14 @@ impl Page {
             page: digest_of(&page),
             filter: filter.as_deref().map(digest_of),
         };
-        to.extend(encode(&(APPEND, label, filter.unwrap_or_default())));
-        to.extend(page);
+        to.extend(label.command(&filter.unwrap_or_default(), &page));
+    }
+}
+
+impl Label {
+    /// Without `page`, it stores one that searches report as lost.
+    pub fn command(&self, filter: &[u8], page: &[u8]) -> Vec<u8> {
+        [&encode(&(APPEND, self, filter)), page].concat()
     }
 }
 

@@ -17,6 +17,8 @@ const BYTES_MAX: usize = 64 << 20;
 /// What one book may hold of the second half.
 const SHARE_BYTES: usize = BYTES_MAX / 64;
 const SHEET_BYTES: usize = 256 << 10;
+/// So many of the longest ranges fill a sheet.
+const PART_TOUCHES: usize = 500;
 /// Most events fit.
 const EVENT_BYTES: usize = 128;
 
@@ -120,6 +122,17 @@ impl Book {
         }
     }
 
+    /// So that any page fits in one message when it is restored.
+    fn add_in_parts(&self, event: &[u8]) {
+        let mut event: Event = postcard::from_bytes(event).expect("it was just encoded");
+        event.narrow_to(&[]);
+        let touches = std::mem::take(&mut event.call.touches);
+        for first in (0..touches.len().max(1)).step_by(PART_TOUCHES) {
+            event.call.touches = touches[first..].iter().copied().take(PART_TOUCHES).collect();
+            self.add(&encode(&event));
+        }
+    }
+
     fn hold(&self, bytes: usize) {
         self.held_bytes.fetch_add(bytes, Relaxed);
         self.held_by_all.fetch_add(bytes, Relaxed);
@@ -147,7 +160,12 @@ impl Entry<'_> {
         }
         let (ending, call) =
             (Ending { time_ms: now_ms(), ..ending }, std::mem::take(&mut self.encoded));
-        self.book.add(&postcard::to_extend(&ending, call).expect("a Vec has room"));
+        let event = postcard::to_extend(&ending, call).expect("a Vec has room");
+        if event.len() <= SHEET_BYTES {
+            self.book.add(&event)
+        } else {
+            self.book.add_in_parts(&event)
+        }
     }
 }
 
@@ -184,5 +202,18 @@ mod tests {
         assert_eq!(Vec::from_iter(events(2).map(|it| it.outcome)), [Outcome::Unknown]);
         drop(sheets);
         assert_eq!(recorder.held_bytes(), 0);
+    }
+
+    #[test]
+    fn the_largest_transaction_is_spread_over_sheets() {
+        let (recorder, key) = (Recorder::default(), [7; 256]);
+        let touch =
+            crate::Touch::new(crate::Action::Read, crate::Keys::Range(&key, Some(&[8; 256])));
+        let call = Call { touches: vec![touch; 10_000].into(), ..Call::default() };
+        recorder.book(Who::default()).begin(&call).end(Ending::of(Outcome::Ok));
+        let (sheets, _) = recorder.take();
+        assert!(sheets.iter().all(|it| it.events.len() <= 2 * SHEET_BYTES));
+        let events = sheets.iter().flat_map(|it| Event::all(&it.events));
+        assert_eq!(events.map(|it| it.unwrap().call.touches.len()).sum::<usize>(), 10_000);
     }
 }

@@ -9,7 +9,7 @@ use store::{Result, Row, View};
 
 use crate::filter::may_match;
 use crate::ledger::{APPEND, EXTENT, Extent, FILTER, Head, Link, row_key};
-use crate::page::{Digest, digest_of};
+use crate::page::{Digest, Label, digest_of};
 use crate::{Event, Page};
 
 /// One search ends once it has got past any of these.
@@ -26,8 +26,17 @@ pub struct Query {
     pub user: Option<String>,
     pub since_ms: u64,
     pub until_ms: Option<u64>,
-    /// Whether to read and check every page, and return no event.
-    pub verifies: bool,
+    pub purpose: Purpose,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub enum Purpose {
+    #[default]
+    Events,
+    /// Reads and checks every page, and returns nothing of it.
+    Verify,
+    /// Returns each page whole, for a backup.
+    Copy,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -48,6 +57,15 @@ pub struct Found {
     pub is_broken: bool,
     /// With only the events that match, and not deflated.
     pub pages: Vec<Page>,
+    pub copies: Vec<Copied>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Copied {
+    pub number: u64,
+    pub last_ms: u64,
+    /// Adds the page to any trail. If it is broken here, it counts as lost there.
+    pub command: Bytes,
 }
 
 struct Walk<'a, V> {
@@ -92,11 +110,22 @@ impl Search {
             let row = rows.next().transpose()?.filter(|it| it.0 == row_key(APPEND, number));
             let link = row.map(|(_, row)| walk.visit(&row)).transpose()?.flatten();
             if link.is_none_or(|link| number + 1 == extent.end && link != extent.link) {
+                let time_ms = extent.newest_ms;
+                let lost = Label { times_ms: 0..=time_ms, page: Digest::default(), filter: None };
+                walk.found.copies.retain(|it| it.number < number);
+                walk.copy(&lost, &[], &[]);
                 return Ok(Found { is_broken: true, ..walk.found });
             }
             (walk.found.next, walk.found.link) = (number + 1, link);
         }
         Ok(walk.found)
+    }
+}
+
+impl Found {
+    /// Past a page that is broken.
+    pub fn resume_at(&self) -> u64 {
+        self.next + u64::from(self.is_broken)
     }
 }
 
@@ -107,16 +136,27 @@ impl<V: View> Walk<'_, V> {
         let Some(Head { label, .. }) = head_of(row).filter(follows) else { return Ok(None) };
         let (query, link) = (self.query, Some(digest_of(row.head())));
         let mut may_have = query.covers(*label.times_ms.start(), *label.times_ms.end());
+        let mut filter = Bytes::new();
         if let Some(digest) = label.filter.filter(|_| may_have) {
             let row = self.view.get(&row_key(FILTER, self.found.next))?;
-            let Some(filter) = self.body(row.as_ref(), digest)? else { return Ok(None) };
-            may_have = may_match(&filter, query);
+            let Some(sound) = self.body(row.as_ref(), digest)? else { return Ok(None) };
+            (may_have, filter) = (may_match(&sound, query), sound);
         }
         if !may_have {
             return Ok(link);
         }
-        let page = self.body(Some(row), label.page)?;
-        Ok(page.and_then(|it| if query.verifies { Some(()) } else { self.sift(&it) }).and(link))
+        let Some(page) = self.body(Some(row), label.page)? else { return Ok(None) };
+        self.copy(&label, &filter, &page);
+        Ok(if query.purpose == Purpose::Events { self.sift(&page).and(link) } else { link })
+    }
+
+    fn copy(&mut self, label: &Label, filter: &[u8], page: &[u8]) {
+        if self.query.purpose == Purpose::Copy {
+            let (number, last_ms) = (self.found.next, *label.times_ms.end());
+            let command = Bytes::from(label.command(filter, page));
+            self.found_bytes += command.len();
+            self.found.copies.push(Copied { number, last_ms, command });
+        }
     }
 
     fn body(&mut self, row: Option<&Row>, digest: Digest) -> Result<Option<Bytes>> {
@@ -147,6 +187,11 @@ impl<V: View> Walk<'_, V> {
 }
 
 impl Query {
+    /// Of all pages.
+    pub fn to(purpose: Purpose) -> Self {
+        Self { purpose, ..Self::default() }
+    }
+
     fn covers(&self, first_ms: u64, last_ms: u64) -> bool {
         last_ms >= self.since_ms && self.until_ms.is_none_or(|until| first_ms <= until)
     }

@@ -152,6 +152,11 @@ impl Values {
         Ok(self.0.folder.disk.sync_names()?)
     }
 
+    /// Whether the files that are deleted from now on may linger, to be written over as new ones.
+    pub fn allow_recycling(&self, is_allowed: bool) {
+        self.0.folder.recycles.store(is_allowed, Ordering::Relaxed);
+    }
+
     /// The values whose frames have failed to read back since the last call. They count as absent
     /// until the folder is opened again, or they are appended again.
     pub fn take_damaged(&self) -> Vec<Address> {
@@ -167,7 +172,11 @@ impl Values {
             Vec::from_iter(names.filter_map(|(name, bytes)| Some((Name::parse(&name)?, bytes))));
         names.sort_by_key(|(name, _)| (name.first, name.serial));
         let values = Self(Arc::new(Shared {
-            folder: Folder { disk, handles: Mutex::new(LruCache::unbounded()) },
+            folder: Folder {
+                disk,
+                handles: Mutex::new(LruCache::unbounded()),
+                recycles: true.into(),
+            },
             options: Options { file_bytes: options.file_bytes.min(FILE_BYTES_MAX), ..options },
             catalog: RwLock::default(),
             restructuring: Mutex::default(),

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use paxos::Address;
+use paxos::{Address, Slot};
 use segments::Result;
 
 use crate::choice::{self, Limits, Size};
@@ -24,6 +24,7 @@ use crate::conversion::{Conversion, Convert};
 use crate::copier::{Cost, Pace};
 use crate::file::ValueFile;
 use crate::load::Load;
+use crate::name::End;
 use crate::{Copier, Values};
 
 /// After uniform overwrites, files that cost no more than this hold four fifths of the garbage.
@@ -144,6 +145,39 @@ impl Compactor {
         self.look();
         absent.extend(live);
         Ok(absent)
+    }
+
+    /// Releases the first of `slots`, about a file of them, and has each file rewritten that then holds
+    /// any dead value there. `live` ascends. Returns the slot from which to go on.
+    pub fn purge(
+        &mut self,
+        slots: Range<Slot>,
+        live: impl Iterator<Item = Address>,
+    ) -> Result<Slot> {
+        assert!(self.can_purge());
+        let end = slots.end.min(self.values.0.next_start(slots.start));
+        let range = Address::all_of(slots.start..end);
+        self.release(range.clone(), &Vec::from_iter(live.take_while(|it| it.slot < end)))?;
+        let purged = &mut self.conversion.as_mut().expect("it is converting").purged;
+        purged.clear();
+        for file in self.values.0.overlapping(range) {
+            let is_open = file.state.read().name.is_some_and(|it| it.end == End::Open);
+            // The owner has closed those that were open when these values died.
+            if !is_open && file.has_remains(&self.values.0.folder)? {
+                purged.push(file);
+            }
+        }
+        Ok(end)
+    }
+
+    /// Whether the files of the last [`Compactor::purge`] are still there.
+    pub fn is_purging(&self) -> bool {
+        self.conversion.as_ref().is_some_and(Conversion::is_purging)
+    }
+
+    /// A running compaction has chosen its survivors, and would carry the dead into a file that is not looked at.
+    pub fn can_purge(&self) -> bool {
+        self.copier.is_some() && !self.is_running() && !self.is_purging()
     }
 
     /// Files are compacted while more than this is known to be dead. The longer a file is left, the

@@ -1,5 +1,6 @@
-//! A [`Conversion`] has the compactor rewrite files of version 2, whose payloads the owner may now
-//! store in another form. It is an ordinary compaction of one file, and survives a crash like one.
+//! A [`Conversion`] has the compactor rewrite files however little that frees: those of version 2,
+//! whose payloads the owner may now store in another form, and those that are being purged. It is an
+//! ordinary compaction of one file, and survives a crash like one.
 
 use std::borrow::Cow;
 use std::io;
@@ -17,6 +18,8 @@ pub(crate) struct Conversion {
     /// No old file is ever made, so this stays true.
     is_done: bool,
     had_last_turn: bool,
+    /// Their dead values must leave the disk. Any compaction of them will do.
+    pub purged: Vec<Arc<ValueFile>>,
 }
 
 impl Values {
@@ -32,7 +35,11 @@ impl Values {
 
 impl Conversion {
     pub fn new() -> Self {
-        Self { credit_bytes: 0, is_done: false, had_last_turn: false }
+        Self { credit_bytes: 0, is_done: false, had_last_turn: false, purged: Vec::new() }
+    }
+
+    pub fn is_purging(&self) -> bool {
+        self.purged.iter().any(|file| file.state.read().name.is_some())
     }
 
     /// Returns whether a file is due.
@@ -43,17 +50,20 @@ impl Conversion {
 
     /// The position of the next file to rewrite, among those with at most `live_bytes_max`.
     pub fn choose(&mut self, files: &[Arc<ValueFile>], live_bytes_max: u64) -> Option<usize> {
-        let live_bytes_if_old = |file: &Arc<ValueFile>| {
+        let is_purging = self.is_purging();
+        let live_bytes_if_due = |file: &Arc<ValueFile>| {
+            let is_purged = self.purged.iter().any(|it| Arc::ptr_eq(it, file));
             let state = file.state.read();
-            state.name.filter(|name| name.is_old).map(|_| state.live_bytes)
+            state.name.filter(|it| if is_purging { is_purged } else { it.is_old })?;
+            Some(state.live_bytes)
         };
-        let mut old = files
+        let mut due = files
             .iter()
             .enumerate()
-            .filter_map(|(at, it)| Some((at, live_bytes_if_old(it)?)))
+            .filter_map(|(at, it)| Some((at, live_bytes_if_due(it)?)))
             .peekable();
-        self.is_done = old.peek().is_none();
-        let (position, bytes) = old.find(|&(_, bytes)| bytes <= live_bytes_max)?;
+        self.is_done |= !is_purging && due.peek().is_none();
+        let (position, bytes) = due.find(|&(_, bytes)| bytes <= live_bytes_max)?;
         self.credit_bytes -= bytes as i64;
         Some(position)
     }
@@ -65,6 +75,6 @@ impl Conversion {
     }
 
     fn is_due(&self) -> bool {
-        !self.is_done && self.credit_bytes > 0
+        (!self.is_done || self.is_purging()) && self.credit_bytes > 0
     }
 }

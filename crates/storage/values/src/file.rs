@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use lru::LruCache;
 use parking_lot::{Mutex, RwLock};
@@ -16,6 +17,8 @@ use crate::name::{End, Name};
 pub(crate) struct Folder {
     pub disk: Arc<dyn Disk>,
     pub handles: Mutex<LruCache<FileId, Arc<dyn File>>>,
+    /// Whether a deleted file may be kept as a spare.
+    pub recycles: AtomicBool,
 }
 
 pub(crate) struct ValueFile {
@@ -89,6 +92,18 @@ impl ValueFile {
 
     pub fn end(&self) -> Slot {
         self.state.read().end
+    }
+
+    /// Whether it has the bytes of any value that is dead or truncated.
+    pub fn has_remains(self: &Arc<Self>, folder: &Folder) -> Result<bool> {
+        let Some(live) = self.locate(Address::default()..Address::END, folder)? else {
+            return Ok(false);
+        };
+        Ok(match &self.state.read().table {
+            Table::Unread => false,
+            Table::InMemory(cells) => live.len() < cells.len(),
+            Table::OnDisk(trailer, _) => live.len() < trailer.cells,
+        })
     }
 
     /// The cells in `range` that are not dead, ascending. None if the file has been deleted.
@@ -167,7 +182,8 @@ impl ValueFile {
                 (state.name, _) = (None, folder.handles.lock().pop(&self.id));
                 drop(state);
                 // An old file may have records in the clear, which must not live on in a recycled one.
-                let delete = if old.is_old { Disk::remove } else { Disk::retire };
+                let is_spare = !old.is_old && folder.recycles.load(Ordering::Relaxed);
+                let delete = if is_spare { Disk::retire } else { Disk::remove };
                 return Ok(unless_missing(delete(&*folder.disk, &old.to_string()))?);
             }
         }

@@ -17,14 +17,14 @@ const STATES: [&str; 3] =
 /// give a state if it passes `--verify`.
 pub const BACKUP: Target = Target {
     name: "backup",
-    seeds: || vec![pack(&stored("1"))],
+    seeds: || vec![pack(&stored("2"))],
     feed: |input| {
         let folder = scratch();
         unpack(input, folder.path());
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
         runtime.block_on(async {
             let place = Place::Folder(folder.path().into());
-            let Ok(archive) = Archive::open(place, &stored("1.key")).await else { return false };
+            let Ok(archive) = Archive::open(place, &stored("2.key")).await else { return false };
             let is_sound = backup::verify(archive.clone(), drop).await.is_ok();
             match restored(archive).await {
                 Some(state) => assert!(STATES.contains(&state.as_str()), "{state}"),

@@ -5,6 +5,7 @@
 //! meanwhile was read correctly, and any other is among the changes. So a finished scan, called a
 //! [`Base`], and the changes since its start give every revision from its end on.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -37,6 +38,8 @@ pub struct Entry {
     pub(crate) writer: Option<Id>,
     /// How many [erasures](crate::erasures) the backup has stored.
     pub(crate) erasures: usize,
+    /// The newest pack with `cluster.toml`.
+    pub(crate) configuration: Option<Pack>,
     /// Oldest first. The entries before the first may have been pruned.
     pub(crate) generations: Vec<Generation>,
     pub(crate) spans: Spans,
@@ -77,6 +80,8 @@ pub struct Progress {
     /// The newest one, unless changes have been missed since.
     pub base: Option<Base>,
     pub scan: Option<Scan>,
+    /// The audit trail has been followed up to the page with this number.
+    pub next_page: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -86,6 +91,8 @@ pub struct Scan {
     pub next: Bytes,
     /// The values that it need not store again.
     held: Vec<Held>,
+    /// The pages of the audit trail that only an earlier generation has so far.
+    pub pages: Range<u64>,
 }
 
 /// Where a scan began.
@@ -149,6 +156,11 @@ impl Entry {
         self.generations[0].first
     }
 
+    /// The number of the first entry of the newest generation whose full copy is finished.
+    pub(crate) fn last_whole(&self) -> u64 {
+        self.generations.iter().rfind(|it| it.whole.is_some()).map_or(self.oldest(), |it| it.first)
+    }
+
     /// With `keep`, generations also end by age, so that deleted records leave the backup in time.
     pub(crate) fn is_generation_due(&self, keep: Option<Duration>, now: Time) -> bool {
         let Generation { whole, full_bytes, later_bytes, .. } = *self.generation();
@@ -165,7 +177,8 @@ impl Entry {
         self.generations.push(Generation { first: entry, ..Default::default() });
         for shard in &mut self.shards {
             let start = Start { generation: entry, entry, revision: shard.revision };
-            shard.scan = Some(Scan { start, next: Bytes::new(), held: Vec::new() });
+            let pages = 0..shard.next_page;
+            shard.scan = Some(Scan { start, next: Bytes::new(), held: Vec::new(), pages });
         }
     }
 
@@ -175,11 +188,12 @@ impl Entry {
         assert!(self.packs.is_empty());
         let start = Start { generation: self.generation().first, entry: self.number, revision };
         let shard = &mut self.shards[shard];
+        let pages = shard.scan.as_ref().map_or(0..0, |it| it.pages.clone());
         let (mut held, below) =
             shard.scan.take().map_or((Vec::new(), None), |it| (it.held, Some(it.next)));
         held.retain(|older| below.as_ref().is_some_and(|key| older.covers(key)));
         held.push(Held { below, revision: shard.revision });
-        shard.scan = Some(Scan { start, next: Bytes::new(), held });
+        shard.scan = Some(Scan { start, next: Bytes::new(), held, pages });
         (shard.base, shard.revision, self.spans.is_open) = (None, revision, false);
     }
 
@@ -187,7 +201,7 @@ impl Entry {
     pub(crate) fn add(&mut self, pack: Pack) {
         let generation = self.generation_mut();
         match pack.contents {
-            Contents::Records { .. } if generation.whole.is_none() => {
+            Contents::Records { .. } | Contents::Trail { .. } if generation.whole.is_none() => {
                 generation.full_bytes += pack.bytes
             }
             _ => generation.later_bytes += pack.bytes,
@@ -200,6 +214,11 @@ impl Entry {
             Contents::Records { last, .. } => {
                 shard.scan.as_mut().expect("it is scanning").next = [last, &[0][..]].concat().into()
             }
+            &Contents::Trail { last, .. } if last < shard.next_page => {
+                shard.scan.as_mut().expect("it is scanning").pages.start = last + 1
+            }
+            &Contents::Trail { last, .. } => shard.next_page = last + 1,
+            Contents::Configuration(_) => self.configuration = Some(pack.clone()),
         }
         self.packs.push(pack);
     }

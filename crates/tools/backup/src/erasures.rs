@@ -9,6 +9,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use config::Cluster;
 use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use transfer::Source;
 
@@ -16,6 +17,7 @@ use crate::entry::Id;
 use crate::{Archive, Entry, Plan, Refusal, Row};
 
 const ERASURES: &str = "erasures";
+const ERASURES_AT_ONCE: usize = 32;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Erasure {
@@ -66,6 +68,19 @@ impl Plan {
             self.erasures.extend(unaware.map(whole));
         }
         Ok(())
+    }
+
+    /// Repeats the erasures in a cluster that is empty, so that no older backup undoes them there.
+    pub(crate) async fn hand_down_erasures(&self, cluster: &Cluster) -> Result<()> {
+        let repeat = async |shard: Source| {
+            let mut known =
+                HashSet::<_>::from_iter(shard.await_erasures(0).await?.iter().map(|it| it.id));
+            let lacking = stream::iter(self.erasures.iter().filter(|it| known.insert(it.id)));
+            let begun = lacking.map(|it| shard.begin_erasure(it.id, &it.prefix));
+            begun.buffered(ERASURES_AT_ONCE).try_collect::<Vec<_>>().await?;
+            shard.await_erasures(0).await
+        };
+        try_join_all(Source::of_each_shard(cluster)?.into_iter().map(repeat)).await.map(drop)
     }
 
     /// The erased prefixes that have any key in common with `prefix`.

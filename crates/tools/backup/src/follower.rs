@@ -1,5 +1,6 @@
 //! A [`Follower`] reads one shard, stores what it finds in packs, and reports each [`Step`].
 
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -8,7 +9,7 @@ use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout_at};
-use transfer::Source;
+use transfer::{KeyValue, Source};
 
 use crate::entry::{Moment, Progress, Scan};
 use crate::erasures::Erasure;
@@ -48,17 +49,22 @@ pub struct Follower {
 impl Follower {
     /// Ends only by failing.
     pub async fn run(self, progress: Progress) -> Result<()> {
-        let Progress { revision, dated, through, scan, .. } = progress;
+        let Progress { revision, dated, through, scan, next_page, .. } = progress;
         let changes = spawn(self.clone().follow(revision, dated.max(through.next())));
-        tokio::try_join!(changes, spawn(self.clone().scan(scan)), self.sample()).map(drop)
+        tokio::try_join!(changes, spawn(self.clone().scan(scan)), self.sample(next_page)).map(drop)
     }
 
-    /// A backup reaches a time only with all the erasures that were done before it.
-    async fn sample(&self) -> Result<()> {
+    /// A backup reaches a time only with all the erasures and pages of the trail that came before it.
+    async fn sample(&self, mut next_page: u64) -> Result<()> {
         let (shard, mut known) = (self.shard, self.erasures);
         loop {
             let time = Time::now();
-            let (erasures, revision) = self.source.erasures(known).await?;
+            let pages = self.store_trail(next_page..u64::MAX);
+            let ((erasures, revision), last) =
+                tokio::try_join!(self.source.erasures(known), pages)?;
+            if let Some(Contents::Trail { last, .. }) = last {
+                next_page = last + 1;
+            }
             for etcd_proto::Erasure { id, prefix, revision, .. } in erasures {
                 self.report(Step::Erased(Erasure { id, shard, prefix, revision })).await?;
                 known += 1;
@@ -82,11 +88,15 @@ impl Follower {
             last: Moment { time: last.dated, revision: last.mod_revision },
         })
         .await
+        .map(drop)
     }
 
     async fn scan(self, scan: Option<Scan>) -> Result<()> {
         let Some(scan) = scan else { return Ok(()) };
         let entry = scan.start.entry;
+        if !scan.pages.is_empty() {
+            self.store_trail(scan.pages.clone()).await?;
+        }
         let records = match scan.held_revision(&scan.next) {
             0 => self.source.records(scan.next, 0).map_ok(rows).boxed(),
             _ => difference(self.source.clone(), scan),
@@ -103,8 +113,27 @@ impl Follower {
         self.report(Step::ScanEnded(Moment { time: Time::now().next(), revision })).await
     }
 
-    /// `describe` is given a pack's first and last row.
-    async fn store(&self, rows: Batches, describe: impl Fn(&Row, &Row) -> Contents) -> Result<()> {
+    async fn store_trail(&self, pages: Range<u64>) -> Result<Option<Contents>> {
+        let pages = self.source.copy_trail(pages).map_ok(|pages| {
+            Vec::from_iter(pages.into_iter().map(|it| {
+                let (mod_revision, value) = (it.number as i64, it.command);
+                Row::new(KeyValue { mod_revision, value, ..Default::default() }, Time(it.last_ms))
+            }))
+        });
+        let describe = |first: &Row, last: &Row| Contents::Trail {
+            first: first.mod_revision as u64,
+            last: last.mod_revision as u64,
+            dated: first.dated,
+        };
+        self.store(pages.boxed(), describe).await
+    }
+
+    /// `describe` is given a pack's first and last row. Returns what it made of the last pack.
+    async fn store(
+        &self,
+        rows: Batches,
+        describe: impl Fn(&Row, &Row) -> Contents,
+    ) -> Result<Option<Contents>> {
         let write = |mut rows: Vec<Row>| {
             let contents = describe(&rows[0], &rows[rows.len() - 1]);
             let Self { archive, source, generation, shard, .. } = self.clone();
@@ -116,10 +145,12 @@ impl Follower {
             })
         };
         let mut packs = in_packs(rows).map_ok(write).try_buffered(PACKS_AT_ONCE);
+        let mut last = None;
         while let Some(pack) = packs.try_next().await? {
+            last = Some(pack.contents.clone());
             self.report(Step::Stored(pack)).await?;
         }
-        Ok(())
+        Ok(last)
     }
 
     async fn report(&self, step: Step) -> Result<()> {
@@ -127,7 +158,7 @@ impl Follower {
     }
 }
 
-fn rows(records: Vec<transfer::KeyValue>) -> Vec<Row> {
+fn rows(records: Vec<KeyValue>) -> Vec<Row> {
     records.into_iter().map(Row::record).collect()
 }
 

@@ -22,7 +22,7 @@ use zeroize::Zeroizing;
 use crate::Refusal;
 
 const MAGIC: &[u8] = b"blindlog backup";
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 const KEY_BYTES: usize = 32;
 const CHECK_BYTES: usize = 8;
 const SALT_BYTES: usize = 24;
@@ -83,7 +83,7 @@ impl Key {
         let opened = self.cipher(&header, name).open_in_place(nonce(), Aad::empty(), &mut contents);
         match (opened.map(|it| it.len()), found == header) {
             (Ok(length), true) => Ok(contents.freeze().slice(..length)),
-            (Err(_), false) if found[MAGIC.len()] != FORMAT => Err(Refusal::LaterFormat),
+            (Err(_), false) if found[MAGIC.len()] != FORMAT => Err(Refusal::OtherFormat),
             (Err(_), false) => Err(Refusal::OtherKey),
             _ => Err(Refusal::Damaged),
         }

@@ -1,7 +1,7 @@
 //! Backups that an untrusted provider may hold, and that restore any moment.
 //!
-//! A backup is an ordinary client. In each shard it follows the changes, and meanwhile scans the
-//! records. Both go into sealed *packs*. A chain of numbered *entries* lists the packs, and says
+//! A backup is an ordinary client. In each shard it follows the changes and the audit trail, and
+//! meanwhile scans the records. All go into sealed *packs*. A chain of numbered *entries* lists the packs, and says
 //! how far each shard has come. Only the erasures and the head, which names the newest entry, are
 //! ever overwritten.
 //!
@@ -16,6 +16,7 @@
 //! from the backup's place. `docs/backup.md` has the promises.
 
 mod archive;
+mod configuration;
 mod entry;
 mod erasures;
 mod follower;
@@ -30,6 +31,7 @@ mod selection;
 #[cfg(test)]
 mod tests;
 mod time;
+mod trail;
 mod verify;
 mod writer;
 
@@ -58,8 +60,8 @@ enum Refusal {
     Damaged(String),
     #[error("{0} was sealed with another key, or is damaged")]
     OtherKey(String),
-    #[error("{0} was written by a later release of blindlog, or is damaged")]
-    LaterFormat(String),
+    #[error("{0} was written by another release of blindlog, or is damaged")]
+    OtherFormat(String),
     #[error("another `blindlog backup` is writing to {0}")]
     OtherWriter(String),
     #[error(

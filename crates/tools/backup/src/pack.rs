@@ -8,6 +8,7 @@ use transfer::KeyValue;
 
 use crate::entry::{Id, Moment};
 use crate::key::SEAL_BYTES;
+use crate::selection::Fingerprint;
 use crate::{Archive, Refusal, Time};
 
 pub const PACKS: &str = "packs";
@@ -30,20 +31,24 @@ pub enum Contents {
     Changes { last: Moment },
     /// A stretch of keys, found by the scan that began in the entry `scan`.
     Records { scan: u64, first: Bytes, last: Bytes },
+    /// These pages of the audit trail, each a row whose revision is its number. The first is `dated`.
+    Trail { first: u64, last: u64, dated: Time },
+    /// One row, whose value is `cluster.toml`.
+    Configuration(Fingerprint),
 }
 
-/// A record or a change. A pack's index is a list of these, and then of their leases if they have any.
+/// A record or a change. A pack's index is a list of these.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Row {
     pub(crate) key: Bytes,
+    /// Unless it is empty, a large delete takes all keys from `key` to this, as in etcd.
+    pub(crate) range_end: Bytes,
     create_revision: i64,
     pub(crate) mod_revision: i64,
     /// Zero for a delete.
     pub(crate) version: i64,
-    #[serde(skip)]
     pub(crate) lease: i64,
     /// Zero if the lease had ended by the time the row was stored.
-    #[serde(skip)]
     pub(crate) lease_ttl: i64,
     /// A change was written before this time.
     pub(crate) dated: Time,
@@ -55,10 +60,13 @@ pub struct Row {
 
 impl Row {
     pub(crate) fn new(row: KeyValue, dated: Time) -> Self {
-        let KeyValue { key, create_revision, mod_revision, version, value, lease, .. } = row;
+        let KeyValue {
+            key, create_revision, mod_revision, version, value, lease, range_end, ..
+        } = row;
         let value_bytes = Some(value.len() as u32);
         Self {
             key,
+            range_end,
             create_revision,
             mod_revision,
             version,
@@ -101,11 +109,7 @@ impl Pack {
     ) -> Result<Self> {
         let id = rand::random();
         let mut pack = Self { generation, id, shard, contents, index_bytes: 0, bytes: 0 };
-        let (name, mut index) = (pack.name(), postcard::to_stdvec(&rows)?);
-        if rows.iter().any(|it| it.lease != 0) {
-            let leases = Vec::from_iter(rows.iter().map(|it| (it.lease, it.lease_ttl)));
-            index = postcard::to_extend(&leases, index)?;
-        }
+        let (name, index) = (pack.name(), postcard::to_stdvec(&rows)?);
         let value_bytes = rows.iter().map(|row| row.value.len()).sum::<usize>();
         let mut sealed = Vec::with_capacity(index.len() + value_bytes + 2 * SEAL_BYTES);
         archive.key().seal(&name, [&index[..]], &mut sealed);
@@ -121,8 +125,13 @@ impl Pack {
     pub async fn read_index(&self, archive: &Archive) -> Result<Vec<Row>> {
         let name = self.name();
         let sealed = archive.get_part(&name, 0..self.index_bytes, self.bytes).await?;
-        let index = archive.key().open(&name, sealed).map_err(|it| archive.blame(it, &name))?;
-        decode_index(&index).map_err(|_| archive.blame(Refusal::LaterFormat, &name))
+        archive.decode(&name, sealed)
+    }
+
+    pub async fn read(&self, archive: &Archive) -> Result<Vec<KeyValue>> {
+        let index = self.read_index(archive).await?;
+        let all = vec![true; index.len()];
+        self.read_values(archive, index, all).await
     }
 
     /// The rows of its `index` that are `chosen`, with their values.
@@ -167,16 +176,6 @@ impl Pack {
         }
         Ok(records)
     }
-}
-
-fn decode_index(index: &[u8]) -> postcard::Result<Vec<Row>> {
-    let (mut rows, rest): (Vec<Row>, _) = postcard::take_from_bytes(index)?;
-    if !rest.is_empty() {
-        for (row, lease) in rows.iter_mut().zip(postcard::from_bytes::<Vec<_>>(rest)?) {
-            (row.lease, row.lease_ttl) = lease;
-        }
-    }
-    Ok(rows)
 }
 
 fn values_name(name: &str) -> String {

@@ -10,10 +10,10 @@ use paxos::ClusterId;
 use tokio::time::sleep;
 
 use crate::archive::is_damage;
-use crate::entry::{Base, Id};
+use crate::entry::Base;
 use crate::erasures::Erasure;
 use crate::pack::Pack;
-use crate::{Archive, Entry, Time};
+use crate::{Archive, Entry, Say, Time};
 
 /// A time so recent may be yet to reach a backup that is being written.
 const LAG_MAX: Duration = Duration::from_secs(10);
@@ -21,7 +21,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 pub struct Plan {
     pub(crate) archive: Archive,
-    pub(crate) backup: Id,
+    pub(crate) newest: Entry,
     /// The one that was backed up.
     pub cluster: ClusterId,
     /// All that was acknowledged a moment before this time is restored.
@@ -61,12 +61,28 @@ impl Plan {
         Ok(Self {
             erasures: archive.erasures(&newest).await?,
             archive,
-            backup: newest.backup,
             cluster: ClusterId(newest.cluster),
             time,
             limit: at,
             shards,
+            newest,
         })
+    }
+
+    /// The records of a given time are restored whatever else is damaged.
+    pub(crate) fn unless_damaged<T>(
+        &self,
+        read: Result<T>,
+        what: &str,
+        say: Say,
+    ) -> Result<Option<T>> {
+        match read {
+            Err(error) if is_damage(&error) && self.limit.is_some() => {
+                say(format!("Going on without {what}, since {error}."));
+                Ok(None)
+            }
+            read => read.map(Some),
+        }
     }
 }
 

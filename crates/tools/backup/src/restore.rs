@@ -21,7 +21,7 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 pub async fn restore_all(plan: &Plan, cluster: &Cluster, say: Say) -> Result<(i64, i64)> {
     let (target, revision) = (Target::connect(cluster)?, plan.revision().await?);
     let changes = plan.shards.iter().map(|it| i128::from(it.revision)).sum::<i128>();
-    let (backup, time) = (u128::from_be_bytes(plan.backup), plan.time);
+    let (backup, time) = (u128::from_be_bytes(plan.newest.backup), plan.time);
     let origin = match plan.limit {
         Some(_) => format!("{ORIGIN} {backup:032x} as of {time}"),
         None => format!("{ORIGIN} {backup:032x} with {changes} revisions"),
@@ -29,10 +29,13 @@ pub async fn restore_all(plan: &Plan, cluster: &Cluster, say: Say) -> Result<(i6
     if !target.finish_opening(&origin).await? {
         open_other_restore(&target).await?;
         clear_other_restore(&target, &origin, say).await?;
+        if target.states().await?.iter().all(|it| it.phase() == Phase::Empty) {
+            plan.hand_down_erasures(cluster).await?;
+        }
         let load = target.begin(&origin).await?;
         // Otherwise an earlier run has set them all.
         if target.states().await?.iter().all(|it| it.phase() == Phase::Records) {
-            set_records(plan, &load, say).await.context(
+            fill(plan, &load, say).await.context(
                 "the restore is unfinished, and the cluster stays closed to clients until one succeeds",
             )?;
         }
@@ -65,7 +68,8 @@ async fn clear_other_restore(target: &Target, origin: &str, say: Say) -> Result<
     load.clear().await
 }
 
-async fn set_records(plan: &Plan, load: &Load, say: Say) -> Result<()> {
+/// The trail comes last, since the room that it may take grows with the records.
+async fn fill(plan: &Plan, load: &Load, say: Say) -> Result<()> {
     let set = async |batch: Vec<_>| {
         let size = (batch.len(), bytes_of(&batch) as u64);
         load.set_records(batch).await.map(|()| size)
@@ -80,5 +84,5 @@ async fn set_records(plan: &Plan, load: &Load, say: Say) -> Result<()> {
             reported = Instant::now();
         }
     }
-    Ok(())
+    load.add_trail(plan.trail(say)).await
 }

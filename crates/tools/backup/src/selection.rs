@@ -1,9 +1,11 @@
 //! Chooses each record once from a plan's packs, so that a restore writes nothing twice.
 //!
 //! Changes are read newest first, and the first of each key counts. The base gives the keys that
-//! did not change. If it was a difference, older packs give the values that it left out.
+//! did not change. If it was a difference, older packs give the values that it left out. A large
+//! delete counts whole from its start, since no client could see or write its range until its end.
 
 use std::collections::HashSet;
+use std::ops::Range;
 
 use anyhow::{Result, anyhow};
 use aws_lc_rs::digest::{SHA256, digest};
@@ -43,6 +45,8 @@ struct Selection {
     base: Base,
     limit: Option<Time>,
     changed: HashSet<Fingerprint>,
+    /// By large deletes, even if their last pieces came later. A zero byte stands for no end.
+    deleted: Vec<Range<Bytes>>,
     /// Keys with their revisions, whose values are in older packs.
     wanted: HashSet<(Fingerprint, i64)>,
 }
@@ -115,6 +119,7 @@ impl Plan {
 fn may_hold(pack: &Pack, prefix: &[u8]) -> bool {
     match &pack.contents {
         Contents::Changes { .. } => true,
+        Contents::Trail { .. } | Contents::Configuration(_) => false,
         Contents::Records { first, last, .. } => {
             &last[..] >= prefix && (&first[..] <= prefix || first.starts_with(prefix))
         }
@@ -123,8 +128,8 @@ fn may_hold(pack: &Pack, prefix: &[u8]) -> bool {
 
 impl Selection {
     fn new(plan: &Plan, shard: &ShardPlan) -> Self {
-        let (changed, wanted) = Default::default();
-        Self { base: shard.base, limit: plan.limit, changed, wanted }
+        let (changed, deleted, wanted) = Default::default();
+        Self { base: shard.base, limit: plan.limit, changed, deleted, wanted }
     }
 
     /// `None` for a pack of a later scan.
@@ -146,7 +151,16 @@ impl Selection {
 
     fn take(&mut self, role: Role, row: &Row) -> bool {
         let key = fingerprint(&row.key);
+        let covers =
+            |it: &Range<Bytes>| it.contains(&row.key) || *it.end == [0] && it.start <= row.key;
         match role {
+            _ if !row.range_end.is_empty() => {
+                if role == Role::Changes && self.includes(row) {
+                    self.deleted.push(row.key.clone()..row.range_end.clone());
+                }
+                false
+            }
+            Role::Changes | Role::Base if self.deleted.iter().any(covers) => false,
             Role::Changes => self.includes(row) && self.changed.insert(key) && row.version > 0,
             Role::Base if self.changed.contains(&key) => false,
             Role::Base if row.has_value() => true,

@@ -27,11 +27,7 @@ pub async fn verify(archive: Archive, say: Say) -> Result<Verified> {
     let newest = archive.newest().await?;
     let read = |pack: Pack| {
         let archive = archive.clone();
-        spawn(async move {
-            let index = pack.read_index(&archive).await?;
-            let none = vec![false; index.len()];
-            pack.read_values(&archive, index, none).await.map(|_| pack.bytes)
-        })
+        spawn(async move { pack.read(&archive).await.map(|_| pack.bytes) })
     };
     let entries = archive.back_from(&newest, newest.oldest());
     let packs = entries.map_ok(|it| stream::iter(it.packs).map(anyhow::Ok)).try_flatten();

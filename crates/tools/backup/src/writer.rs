@@ -15,7 +15,7 @@ use futures_util::future::{join_all, select_all, try_join_all};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use tokio_util::sync::CancellationToken;
-use transfer::Source;
+use transfer::{Source, flush_trail};
 
 use crate::entry::Id;
 use crate::erasures::Erasure;
@@ -57,6 +57,8 @@ struct Writer {
     options: Options,
     cluster: u64,
     config: PathBuf,
+    /// The last that was valid.
+    config_text: String,
     /// By shard.
     sources: Vec<Source>,
     id: Id,
@@ -100,6 +102,7 @@ pub async fn back_up(
         options,
         cluster: cluster.id.0,
         config: cluster.path().to_owned(),
+        config_text: cluster.text().to_owned(),
         sources: Vec::new(),
         id: rand::random(),
         began: Time::now().next(),
@@ -144,10 +147,11 @@ impl Writer {
         let cluster = Cluster::load(&self.config)?;
         self.sources = Source::of_each_shard(&cluster)?;
         self.begin().await?;
+        flush_trail(&cluster, self.options.say).await;
         let mut chores = (spawn(self.keep_noting()).boxed(), spawn(self.keep_pruning()));
         let is_done = loop {
             let turn = tokio::select! {
-                turn = self.follow() => turn?,
+                turn = self.follow(&cluster) => turn?,
                 failure = &mut chores.0 => return failure,
             };
             let has_ended = matches!(turn, Turn::Done | Turn::Interrupted);
@@ -237,7 +241,7 @@ impl Writer {
         Ok(newest)
     }
 
-    async fn follow(&mut self) -> Result<Turn> {
+    async fn follow(&mut self, cluster: &Cluster) -> Result<Turn> {
         let (steps, mut taken) = mpsc::channel(STEPS_MAX);
         let mut followers = select_all(self.sources.iter().enumerate().map(|(shard, source)| {
             let (archive, generation) = (self.archive.clone(), self.draft.generation().first);
@@ -254,9 +258,10 @@ impl Writer {
         let mut seen = vec![VecDeque::new(); self.sources.len()];
         let mut ticks = interval(ENTRY_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let stop = self.stop.clone();
-        let mut stopping = pin!(stop.cancelled().fuse());
-        let mut stopped = pin!(stop.cancelled().then(|()| sleep(CATCH_UP_TIME)));
+        let (stop, say) = (self.stop.clone(), self.options.say);
+        let flushed = stop.cancelled().then(|()| flush_trail(cluster, say)).shared();
+        let mut stopping = pin!(flushed.clone().fuse());
+        let mut stopped = pin!(flushed.then(|()| sleep(CATCH_UP_TIME)));
         let mut goal = (!self.options.follows).then_some(self.began);
         while !goal.is_some_and(|goal| self.draft.has_reached(goal)) {
             tokio::select! {
@@ -321,6 +326,14 @@ impl Writer {
         if let Some(keep) = self.options.keep {
             self.draft.forget_before(self.draft.written - keep);
         }
+        // An editor may be saving it just now.
+        if let Ok(text) = tokio::fs::read_to_string(&self.config).await
+            && text != self.config_text
+            && Cluster::parse(&text, &self.config).is_ok_and(|it| it.id.0 == self.cluster)
+        {
+            self.config_text = text;
+        }
+        self.archive.save_configuration(&self.config_text, &mut self.draft).await?;
         self.archive.save_erasures(&self.erasures, &mut self.draft).await?;
         self.archive.append(&self.draft).await?;
         self.move_on();

@@ -18,6 +18,7 @@ mod target;
 mod trail;
 mod writes;
 
+pub use self::trail::flush_trail;
 pub use endpoints::Tls;
 pub use etcd_proto::load_state::Phase;
 pub use etcd_proto::{KeyValue, LoadState};

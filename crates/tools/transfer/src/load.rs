@@ -7,10 +7,10 @@ use std::hash::{BuildHasher, RandomState};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use etcd_proto::load_request::Step;
-use etcd_proto::{LeaseGrantRequest, LoadLeases, LoadRow, LoadRows, RangeRequest};
-use futures_util::TryStreamExt;
+use etcd_proto::{LeaseGrantRequest, LoadLeases, LoadRow, LoadRows, LoadTrail, RangeRequest};
 use futures_util::future::try_join_all;
 use futures_util::stream::BoxStream;
+use futures_util::{Stream, TryStreamExt};
 use parking_lot::Mutex;
 use paxos::ShardId;
 use records::leases::HOME;
@@ -24,6 +24,8 @@ use crate::{KeyValue, Leases, LoadState, Rows, Target, bytes_of, one_by_one};
 const STEP_BYTES: usize = 512 << 10;
 /// 16 MiB, which is 320 MB/s if a commit takes 50 ms.
 const STEPS_AT_ONCE: usize = 32;
+/// They may overtake each other. So many hold 300,000 calls, which `audit` can still sort.
+const TRAIL_STEPS_AT_ONCE: usize = 8;
 /// Past this, all are forgotten, and marked again as they are needed.
 const KNOWN_BRANCHES_MAX: usize = 1 << 18;
 const READ_AHEAD_BYTES: usize = 8 << 20;
@@ -66,6 +68,30 @@ impl Load {
     /// Adds whole revisions to the history, in order. Calls for one shard must not overlap.
     pub async fn add_changes(&self, rows: Vec<KeyValue>) -> Result<()> {
         self.send(rows, Step::Changes).await
+    }
+
+    /// Adds pages to the audit trail, about in this order. Each comes with the shard that had it.
+    pub async fn add_trail(&self, pages: impl Stream<Item = Result<(usize, Bytes)>>) -> Result<()> {
+        let shards = Vec::from_iter(self.target.shards());
+        let steps = async_stream::try_stream! {
+            let mut open = BTreeMap::<_, (LoadTrail, usize)>::new();
+            for await page in pages {
+                let (shard, page) = page.map(|(old, page)| (shards[old % shards.len()], page))?;
+                let (step, bytes) = open.entry(shard).or_default();
+                if is_full(step.pages.len(), *bytes, page.len()) {
+                    yield (shard, std::mem::take(step));
+                    *bytes = 0;
+                }
+                *bytes += page.len();
+                step.pages.push(page);
+            }
+            for (shard, (step, _)) in open {
+                yield (shard, step);
+            }
+        };
+        let taken =
+            TryStreamExt::map_ok(steps, |(shard, step)| self.take(shard, Step::Trail(step)));
+        taken.try_buffered(TRAIL_STEPS_AT_ONCE).try_collect().await
     }
 
     /// Says that the shard is whole at `revision`, where a later run can resume. The first call ends
@@ -171,7 +197,7 @@ impl Load {
         let (mut step, mut bytes) = (LoadRows::default(), 0);
         for row in rows {
             let more_bytes = bytes_of(&row.kv);
-            if step.rows.len() == LOAD_ROWS_MAX || bytes > 0 && bytes + more_bytes > STEP_BYTES {
+            if is_full(step.rows.len(), bytes, more_bytes) {
                 self.take(shard, kind(std::mem::take(&mut step))).await?;
                 bytes = 0;
             }
@@ -220,4 +246,9 @@ impl Load {
         let take = |shard| self.target.take(shard, self.run, Some(step.clone()));
         try_join_all(self.target.shards().map(take)).await
     }
+}
+
+/// Whether a step of `count` rows and `bytes` must go without the next.
+fn is_full(count: usize, bytes: usize, more_bytes: usize) -> bool {
+    count == LOAD_ROWS_MAX || bytes > 0 && bytes + more_bytes > STEP_BYTES
 }

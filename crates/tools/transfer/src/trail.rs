@@ -1,22 +1,63 @@
 //! Reads the audit trail of [one shard](Source::of_shard).
 
+use std::ops::Range;
+
 use anyhow::Result;
+use config::Cluster;
 use etcd_proto::TrailRequest;
 use etcd_proto::trail_client::TrailClient;
-use futures_util::{Stream, StreamExt, TryStreamExt, stream};
-use trail::{Found, Query, Search};
+use futures_util::future::join_all;
+use futures_util::stream::{self, BoxStream};
+use futures_util::{Stream, StreamExt, TryStreamExt};
+use trail::{Copied, Found, Purpose, Query, Search};
 
-use crate::Source;
+use crate::endpoints::Endpoints;
+use crate::{Source, Tls};
 
 /// Stretches of pages are searched side by side, at all the shard's keepers.
 const STRETCHES_AT_ONCE: u64 = 6;
 const STRETCH_PAGES_MAX: u64 = 4096;
+/// Up to 250 MB, and some 20 under a heavy load.
+const COPIED_STRETCH_PAGES: u64 = 256;
+
+/// Keepers store their events every few seconds. This has each store them now.
+pub async fn flush_trail(cluster: &Cluster, say: fn(String)) {
+    let flush = async |keeper: &config::Node| {
+        let call = async |channel| TrailClient::new(channel).flush(TrailRequest::default()).await;
+        let asked = async {
+            Endpoints::new(keeper.client.as_slice(), Some(&Tls::of(cluster)))?.call_once(call).await
+        };
+        if let Err(error) = asked.await {
+            say(format!("The latest calls to {} may be missing: {error:#}.", keeper.name));
+        }
+    };
+    join_all(cluster.keepers().map(flush)).await;
+}
 
 impl Source {
-    /// Asks one keeper, once.
-    pub async fn flush_trail(&self) -> Result<()> {
-        let flush = async |channel| TrailClient::new(channel).flush(TrailRequest::default()).await;
-        self.endpoints.call_once(flush).await.map(drop)
+    /// Those of `pages` that are kept now, in order.
+    pub fn copy_trail(&self, pages: Range<u64>) -> BoxStream<'static, Result<Vec<Copied>>> {
+        let source = self.clone();
+        Box::pin(async_stream::try_stream! {
+            let opening = source.search_pages(&Query::to(Purpose::Copy), pages.clone()).await?;
+            let (first, end) = (opening.resume_at(), pages.end.min(opening.kept.end));
+            yield opening.copies;
+            let stretch = |start: u64| source.clone().copy_pages(start..end.min(start + COPIED_STRETCH_PAGES));
+            let starts = stream::iter((first..end).step_by(COPIED_STRETCH_PAGES as usize));
+            for await copies in starts.map(stretch).buffered(STRETCHES_AT_ONCE as usize) {
+                yield copies?;
+            }
+        })
+    }
+
+    async fn copy_pages(self, mut pages: Range<u64>) -> Result<Vec<Copied>> {
+        let mut copies = Vec::new();
+        while !pages.is_empty() {
+            let found = self.search_pages(&Query::to(Purpose::Copy), pages.clone()).await?;
+            pages = found.resume_at()..pages.end.min(found.kept.end);
+            copies.extend(found.copies);
+        }
+        Ok(copies)
     }
 
     /// Goes through all that is kept now, in order, and past any page that is broken.
@@ -33,7 +74,7 @@ impl Source {
             let starts = stream::iter((first..end).step_by(length as usize));
             let mut stretches = starts.map(&begin).buffered(STRETCHES_AT_ONCE as usize);
             while let Some((mut found, end)) = stretches.try_next().await? {
-                while let next = found.next + u64::from(found.is_broken) && next < end {
+                while let next = found.resume_at() && next < end {
                     yield found;
                     found = self.search_pages(query, next..end).await?;
                 }
@@ -43,7 +84,7 @@ impl Source {
     }
 
     /// It may get through only some of them.
-    pub async fn search_pages(&self, query: &Query, pages: std::ops::Range<u64>) -> Result<Found> {
+    pub async fn search_pages(&self, query: &Query, pages: Range<u64>) -> Result<Found> {
         let search = postcard::to_stdvec(&Search { query: query.clone(), pages })?.into();
         let request = TrailRequest { shard: self.shard_number(), search };
         let call = async |channel| {

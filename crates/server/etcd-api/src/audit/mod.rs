@@ -4,6 +4,7 @@
 mod calls;
 mod scribe;
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use etcd_proto::{TrailRequest, TrailResponse};
@@ -31,15 +32,19 @@ impl Connection {
         }
     }
 
-    /// A search that shows anything is recorded itself.
+    /// A search that shows anything is recorded itself. Copying is recorded once for each connection,
+    /// or a backup would follow its own calls for ever.
     pub async fn search_trail(&self, request: TrailRequest, user: &User) -> Result<Answer, Status> {
         let shard = self.api.administer(request.shard, &self.caller, &self.quota).await?;
         let search: Search = postcard::from_bytes(&request.search)
             .or(Err(errors::rejected(Rejection::Malformed)))?;
         let (book, user, address) = (self.book.clone(), user.clone(), self.caller.address);
+        let has_copied = self.has_copied_trail.clone();
         let read = shard.read(move |view| {
             let found = search.run(view)?;
-            if !found.pages.is_empty() {
+            if !found.pages.is_empty()
+                || !found.copies.is_empty() && !has_copied.swap(true, Relaxed)
+            {
                 let touch =
                     trail::Touch::new(Action::Administer, Keys::under(&search.query.prefix));
                 book.begin(&user.call("Search", address, [touch])).end(Ending::of(Outcome::Ok));

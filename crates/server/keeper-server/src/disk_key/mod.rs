@@ -6,7 +6,8 @@
 //! ```
 //!
 //! The id is in the name, where rot cannot change it. So a wrong key, which stops the start, is told
-//! from a damaged keyring, which costs a refill like any other damage.
+//! from a damaged keyring, which costs a refill like any other damage. A missing one stops the start
+//! too: it was most likely left out of a copy, and can be put back.
 
 mod source;
 
@@ -98,6 +99,12 @@ impl<'a> Folder<'a> {
         );
         // There are several only after a crash, or if one folder was copied over another.
         let (all, mut opened, mut keys) = (self.keyrings()?, Vec::new(), Keys::default());
+        ensure!(
+            !all.is_empty() || !self.paths()?.iter().any(|it| store::Folder::is_encrypted(it)),
+            "{shown} is encrypted, and its *.{EXTENSION} file is missing. Nothing was changed. Put \
+             that back or, if it is lost for good, empty the folder: it is then refilled from the \
+             other nodes"
+        );
         for disk_key in given.iter().chain(former) {
             let path = self.keyring_under(disk_key);
             if all.contains(&path) && !opened.contains(&path) {
@@ -135,11 +142,15 @@ impl<'a> Folder<'a> {
         Ok((Keyring::new(&*keys), is_new))
     }
 
-    fn keyrings(&self) -> Result<Vec<PathBuf>> {
+    fn paths(&self) -> Result<Vec<PathBuf>> {
         let list = || -> io::Result<Vec<_>> {
             fs::read_dir(self.path)?.map(|it| Ok(it?.path())).collect()
         };
-        let mut paths = list().with_context(|| format!("cannot read {}", self.path.display()))?;
+        list().with_context(|| format!("cannot read {}", self.path.display()))
+    }
+
+    fn keyrings(&self) -> Result<Vec<PathBuf>> {
+        let mut paths = self.paths()?;
         paths.retain(|path| path.extension().is_some_and(|it| it == EXTENSION));
         Ok(paths)
     }

@@ -4,7 +4,7 @@ use etcd_proto::event::EventType;
 use etcd_proto::{Erasure, Event, KeyValue, WatchCreateRequest};
 use store::{Error, View};
 
-use super::{Change, is_in_range};
+use super::{Change, is_backup, is_in_range};
 use crate::erasure;
 
 /// Why a watch is cancelled as if it had been compacted, although older revisions can still be read.
@@ -49,8 +49,4 @@ impl Erased {
             prev_kv: None,
         })
     }
-}
-
-fn is_backup(watch: &WatchCreateRequest) -> bool {
-    watch.last_revision > 0
 }

@@ -21,7 +21,7 @@ use store::{Error, Meter, Metered, Payload, View};
 use crate::clock::Clock;
 use crate::response::{self, EVENTS, header, key_value};
 use crate::rows::{Counters, Facts, Latest, Record, Stamp, Version};
-use crate::{Budget, Failure, Rejection, check_range};
+use crate::{Budget, Failure, Rejection, check_range, deletion};
 pub use encoded::EncodedPage;
 use erased::Erased;
 pub use erased::MISSED_ERASURE;
@@ -140,6 +140,10 @@ pub fn revision(view: &impl View) -> Result<i64, Failure> {
     Ok(Counters::for_client(view)?.revision)
 }
 
+fn is_backup(watch: &WatchCreateRequest) -> bool {
+    watch.last_revision > 0
+}
+
 fn last_revision(watch: &WatchCreateRequest) -> i64 {
     if watch.last_revision > 0 { watch.last_revision } else { i64::MAX }
 }
@@ -208,6 +212,17 @@ fn visit_page(
             ..compacted(&counters, watch.start_revision + 1)
         });
     }
+    let ranges = is_backup(watch).then(|| deletion::whole_ranges(view, watch.start_revision));
+    let mut ranges = ranges.transpose()?.into_iter().flatten().peekable();
+    let visit = &mut |event: Event| {
+        let revision = event.kv.as_ref().map_or(0, |it| it.mod_revision);
+        while let Some(range) = ranges.next_if(|it| it.mod_revision <= revision) {
+            if is_in_range(&range.key, watch) {
+                visit(Event { r#type: EventType::Delete.into(), kv: Some(range), prev_kv: None })?;
+            }
+        }
+        visit(event)
+    };
     let page = Page { view, watch, erased, compacted: counters.compacted, page_bytes, visit };
     if let Some(recent) = recent {
         return page.fill(recent.changes(watch.start_revision).map(Ok), recent.revision());

@@ -35,7 +35,7 @@ fn search(view: &impl View, query: Query) -> Found {
 }
 
 fn verify(view: &impl View) -> Found {
-    search(view, Query { verifies: true, ..Query::default() })
+    search(view, Query::to(trail::Purpose::Verify))
 }
 
 #[test]

@@ -1,10 +1,11 @@
 //! A DeleteRange that is too large for one slot. Long keys make one of few records.
 
-use etcd_proto::{DeleteRangeResponse, RangeRequest, RangeResponse};
+use etcd_proto::{DeleteRangeResponse, RangeRequest, RangeResponse, WatchCreateRequest};
 use prost::Message;
 use records::{Rejection, Request};
 
 use crate::rig::*;
+use crate::watch::{page, watch};
 
 fn key(number: usize) -> String {
     format!("long{number:030000}")
@@ -38,6 +39,16 @@ fn no_part_of_a_large_delete_shows_and_any_leader_finishes_it() {
     let answer =
         DeleteRangeResponse::decode(rig.execute(vec![finish.into()]).remove(0).unwrap()).unwrap();
     assert_eq!((answer.deleted, answer.header.unwrap().revision), (700, rig.revision() - 1));
+    rig.commit();
+    let ranges_told = |start_revision, last_revision| {
+        let watch = WatchCreateRequest { last_revision, ..watch("\0", "\0", start_revision) };
+        let page = page(&rig.reader.snapshot(), None, &watch, 1, UNLIMITED).unwrap();
+        let told = page.events.into_iter().flat_map(|it| it.kv);
+        let ranges = told.map(|it| (it.key, it.range_end, it.mod_revision));
+        Vec::from_iter(ranges.filter(|it| !it.1.is_empty()))
+    };
+    assert_eq!(ranges_told(before + 1, i64::MAX), [(bytes("l"), bytes("m"), before + 1)]);
+    assert_eq!([ranges_told(before + 2, i64::MAX), ranges_told(before + 1, 0)], [[], []]);
     rig.write_all([delete("a", "z"), compact(rig.revision() + 1)]);
     rig.settle();
     assert_eq!(rig.rows(), 2);

@@ -65,7 +65,7 @@ impl Spares {
     /// Those that an earlier run left in `folder` are only freed.
     pub fn new(folder: &Path) -> io::Result<Self> {
         let queue = Arc::new(Queue::default());
-        let unknown = Arc::<str>::from("?");
+        let unknown = Arc::<str>::from("");
         for entry in descriptors::wait_for(|| fs::read_dir(folder))? {
             let path = entry?.path();
             queue.lock().extend(is_spare(&path).then(|| Spare {

@@ -12,6 +12,7 @@ use paxos::{Address, Addresses, Slot};
 use super::inventory::Inventory;
 use super::live::{Live, Releaser};
 use super::live_file::{self, Saver};
+use super::purge::Purge;
 use super::recount::Recount;
 use super::refill_writer::RefillWriter;
 use crate::reader::Shared;
@@ -34,12 +35,14 @@ pub(crate) struct Collector {
     releaser: Releaser,
     /// The files have been told of deaths below this.
     released_to: Slot,
+    /// None if a dead value is unreadable once its key has left the log and the index.
+    purge: Option<Purge>,
 }
 
 impl Collector {
-    pub fn new(shared: Arc<Shared>) -> Self {
+    pub fn new(shared: Arc<Shared>) -> Result<Self> {
         let files = &shared.entries.values.files;
-        Self {
+        Ok(Self {
             kept_below: Some(shared.state().mark.chain.start()),
             recount: None,
             inventory: None,
@@ -50,8 +53,37 @@ impl Collector {
             compactor: shared.entries.values.compactor(),
             releaser: Releaser::default(),
             released_to: Slot(0),
+            purge: shared
+                .options
+                .sealer
+                .includes_key()
+                .then(|| Purge::open(&shared))
+                .transpose()?,
             shared,
+        })
+    }
+
+    /// No file has the key of a value that died below this slot, beside that value.
+    pub fn purged_below(&self) -> Slot {
+        self.purge.as_ref().map_or(Slot::LIMIT, |it| it.done_below)
+    }
+
+    /// Takes a step toward that. Returns whether the caller must now close the flusher's file.
+    pub fn purge(&mut self, end: Slot) -> Result<bool> {
+        if let Some((live, purge)) = self.purgeable(end).zip(self.purge.as_mut()) {
+            self.released_to = self.released_to.max(live.as_of);
+            purge.step(&live, &mut self.compactor, &self.shared)?;
         }
+        let must_close = self.purge.as_mut().is_some_and(|it| it.prepare(&self.shared));
+        if must_close {
+            self.refill_writer.close()?;
+        }
+        Ok(must_close)
+    }
+
+    fn purgeable(&self, end: Slot) -> Option<Live> {
+        let (purge, pin) = (self.purge.as_ref()?, self.shared.oldest_pin());
+        pin.live.as_ref().filter(|it| it.end <= end && purge.has_work(it, &self.compactor)).cloned()
     }
 
     /// The headers from here on must not be trimmed.
@@ -74,6 +106,7 @@ impl Collector {
             || inventory.has_passed(requests.release_to)
             || self.compactor.has_work()
             || self.releasable(end).is_some()
+            || self.purgeable(end).is_some()
     }
 
     /// Whether the next step may delete values whose deaths the files' mark does not cover.
@@ -136,7 +169,8 @@ impl Collector {
     /// stops well before the store would be low on space.
     pub fn tick(&mut self, elapsed: Duration) {
         self.compactor.tick(elapsed);
-        if self.inventory.is_some() && self.shared.space.lock().ample_bytes > 0 {
+        let has_room = self.shared.space.lock().ample_bytes > 0;
+        if self.inventory.is_some() && (has_room || self.compactor.is_purging()) {
             self.compactor
                 .allow_conversion((v8::CONVERSION_BYTES_PER_SECOND * elapsed.as_secs_f64()) as u64);
         }

@@ -20,6 +20,7 @@ mod job;
 mod live;
 mod live_file;
 mod pacer;
+mod purge;
 mod recount;
 mod refill_writer;
 mod rewriter;

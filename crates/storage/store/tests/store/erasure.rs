@@ -1,14 +1,17 @@
-//! A value lies sealed on the disk, so it is erased once no file has its key.
+//! A value lies sealed on the disk, so it is erased once no file has its key. With `shamir` it must go itself.
 
 use std::collections::HashSet;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use dealing::Sealer;
+use paxos::{Quorums, Sharing};
 use store::{Folder, Options, Pass};
 
 use crate::index::{eager, save};
 use crate::rig::{Rig, files, read_decrypted};
 use crate::script::{Step, delete, put};
+use crate::values::{overwrite, scaled};
 
 type Piece = [u8; 32];
 
@@ -53,4 +56,37 @@ fn a_pass_over_headers_leaves_no_key_of_a_dead_value_in_any_file() {
     }
     assert_eq!(found_in(path.path(), &keys).len(), 98);
     rig.check();
+}
+
+#[test]
+fn with_shamir_a_pass_leaves_no_dead_value_in_any_file_though_others_go_on_dying() {
+    let sealer = Sealer::new(Sharing::Shamir, Quorums::new(7, 3, 5, 5).unwrap());
+    let (path, options) = (tempfile::tempdir().unwrap(), Options { sealer, ..scaled() });
+    let mut rig = Rig::new(Folder::lock(path.path(), options.clone()).unwrap(), options);
+    let ends = |rig: &Rig| {
+        let values = rig.log.iter().flat_map(|entry| entry.values.iter());
+        HashSet::from_iter(values.map(|it| *it.body.as_bytes().last_chunk().unwrap()))
+    };
+    overwrite(&mut rig, 0..100);
+    // The last lies in the file that is still open.
+    for (round, erased) in [[7, 63, 99], [8, 40, 98]].into_iter().enumerate() {
+        let written = ends(&rig);
+        assert!(found_in(path.path(), &written).len() >= 100 - 3 * round);
+        rig.write(erased.map(delete).into());
+        rig.write(vec![Step::BeginPass(Pass::Headers)]);
+        let (deadline, end) = (Instant::now() + Duration::from_secs(120), rig.reader.applied());
+        if round == 1 {
+            rig.resume(rig.folder.open().unwrap());
+            overwrite(&mut rig, 0..4);
+        }
+        while rig.reader.purged_below() < end {
+            assert!(Instant::now() < deadline, "a dead value may still be there");
+            overwrite(&mut rig, 0..4 * round);
+            rig.idle();
+            rig.pass(Duration::from_secs(10));
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        assert!(found_in(path.path(), &written).len() <= 97 - 3 * round);
+        rig.check();
+    }
 }

@@ -76,6 +76,12 @@ async fn every_time_is_restored_exactly_or_refused() {
         world.catch_up().await;
         let all = expected(&world, world.draft.shards.iter().map(|_| world.now), "");
         assert!(restored(&world.archive, None, "").await.unwrap() == all, "seed {seed}");
+        let plan = Plan::make(world.archive.clone(), None).await.unwrap();
+        let trail: Vec<_> = plan.trail(drop).try_collect().await.unwrap();
+        for (shard, &pages) in world.pages.iter().enumerate() {
+            let found = trail.iter().filter(|it| it.0 == shard).map(|it| it.1.clone());
+            assert!(found.eq((0..pages).map(|it| format!("secret {it}"))), "seed {seed}");
+        }
     }
     assert!(exact > 2000 && refused > 2000 && pruned > 10, "{exact}, {refused}, {pruned}");
 }
@@ -178,9 +184,9 @@ async fn an_erasure_holds_for_every_time_and_cannot_be_hidden() {
 
 /// `fixtures/README.md` says how it was made. It is never made again.
 #[tokio::test]
-async fn a_backup_in_format_1_is_restored() {
+async fn a_backup_in_format_2_is_restored() {
     let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("fixtures");
-    let archive = Archive::open(Place::Folder(fixtures.join("1")), &fixtures.join("1.key")).await;
+    let archive = Archive::open(Place::Folder(fixtures.join("2")), &fixtures.join("2.key")).await;
     let (records, revision) = restored(&archive.unwrap(), None, "").await.unwrap();
     let facts =
         records.values().map(|it| (&it.key[..], &it.value[..], it.mod_revision, it.version));

@@ -20,7 +20,7 @@ const STALE_AFTER: Duration = Duration::from_secs(26 * 3600);
                         or AWS_ENDPOINT_URL.")]
 pub struct Args {
     /// The cluster's cluster.toml. Records are read with the client certificate in pki/ beside it
-    #[arg(long, value_name = "FILE", required_unless_present = "verify")]
+    #[arg(long, value_name = "FILE", required_unless_present_any = ["verify", "show_config"])]
     config: Option<PathBuf>,
     /// A folder, or s3://BUCKET/PREFIX. Whoever holds it can read nothing without the key
     #[arg(long, value_name = "PLACE")]
@@ -43,9 +43,16 @@ pub struct Args {
     /// Only read the whole backup, check it, and say which times it can restore. Needs no cluster
     #[arg(long, conflicts_with_all = ["follow", "full", "keep", "stale_after"])]
     verify: bool,
+    /// Only print the last cluster.toml that was backed up. Needs no cluster
+    #[arg(long, conflicts_with_all = ["follow", "full", "keep", "stale_after", "verify"])]
+    show_config: bool,
 }
 
 pub async fn run(args: Args) -> Result<()> {
+    if args.show_config {
+        say(Archive::open(args.to, &args.key_file).await?.configuration().await?.trim_end());
+        return Ok(());
+    }
     if args.verify {
         let archive = Archive::open(args.to, &args.key_file).await?;
         let Verified { bytes, records, spans } = backup::verify(archive, say).await?;

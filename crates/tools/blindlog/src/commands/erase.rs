@@ -12,7 +12,7 @@ use bytes::Bytes;
 use config::Cluster;
 use etcd_proto::Erasure;
 use futures_util::future::try_join_all;
-use paxos::{Sharing, Slot};
+use paxos::Slot;
 use records::{ERASED_PREFIX_BYTES_MAX, prefix_end};
 use tokio::time::sleep;
 use transfer::Source;
@@ -68,14 +68,7 @@ pub async fn run(args: Args) -> Result<()> {
          does. Each purges it when it returns; check that with `blindlog erase --status`",
         joined(&away)
     );
-    say(match cluster.sharing {
-        Sharing::Ssms => "No node's disk can yield what was erased.",
-        Sharing::Shamir => {
-            "What was erased has left every node's log and index. But with shamir a large value stays \
-             on keepers' disks, under the disk key, until its file is compacted. To end that, empty \
-             each keeper's folder in turn."
-        }
-    });
+    say("No node's disk can yield what was erased.");
     say(
         "Still there: the prefix, the keys' names in the audit trail, older backups until they are \
          pruned, and any copy that a provider has made. Bring each backup up to date, so that no \
@@ -94,8 +87,18 @@ async fn confirm(prefix: &str, shards: &[Source], has_consented: bool) -> Result
         let folder = format!("{prefix}/");
         let within = count(&folder, prefix_end(folder.as_bytes())).await?;
         let others = all.saturating_sub(within + count(prefix, Bytes::new()).await?);
+        // The patient's own records may be deleted already.
+        let spans: &[_] = match prefix.ends_with(char::is_numeric) {
+            true => &[['0', ':']],
+            false => &[['A', '['], ['a', '{']],
+        };
+        let mut cuts_a_name = false;
+        for [from, to] in spans {
+            cuts_a_name |=
+                count(&format!("{prefix}{from}"), format!("{prefix}{to}").into()).await? > 0;
+        }
         ensure!(
-            within == 0 || others == 0,
+            others == 0 || within == 0 && !cuts_a_name,
             "nothing was changed: {prefix:?} covers {} under {folder:?}, and {others} more whose \
              names only begin alike. Did you mean {folder:?}?",
             counted(within, "record")

@@ -49,12 +49,20 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let (time, origin) = (plan.time, plan.cluster);
     let Some(prefix) = args.prefix else {
+        let missing = plan.clients_missing_in(&cluster, say).await?;
         let (records, revision) = backup::restore_all(&plan, &cluster, say).await?;
         let records = counted(records as usize, "record");
         say(format!(
             "Restored {records} of cluster {origin} as of {time}. The cluster is open to clients, \
              at revision {revision}.\nBegin a new backup of it, in another place."
         ));
+        if !missing.is_empty() {
+            say(format!(
+                "It lacks {} of the old one: {}. `blindlog backup --show-config` prints their rights.",
+                counted(missing.len(), "client"),
+                missing.join(", ")
+            ));
+        }
         return Ok(());
     };
 

@@ -9,10 +9,9 @@ use anyhow::{Result, ensure};
 use backup::Time;
 use clap::builder::NonEmptyStringValueParser;
 use config::Cluster;
-use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt};
-use trail::{Found, Query};
-use transfer::{Source, Tls};
+use trail::{Found, Purpose, Query};
+use transfer::{Source, flush_trail};
 
 use lines::Lines;
 use seal::Seal;
@@ -50,7 +49,7 @@ pub async fn run(args: Args) -> Result<()> {
     ensure!(until.is_none() || since <= until, "--since is later than --until");
     let cluster = Cluster::load(&config)?;
     let shards = Source::of_each_shard(&cluster)?;
-    flush(&cluster).await;
+    flush_trail(&cluster, |note| eprintln!("{note}")).await;
     if verify {
         return seal::verify(&shards, seal).await;
     }
@@ -63,7 +62,7 @@ pub async fn run(args: Args) -> Result<()> {
         user,
         since_ms: since.unwrap_or_default().0,
         until_ms: until.map(|it| it.0),
-        verifies: false,
+        purpose: Purpose::Events,
     };
     match print(&shards, &query).await {
         // As after `| head`.
@@ -75,19 +74,6 @@ pub async fn run(args: Args) -> Result<()> {
         }
         outcome => outcome,
     }
-}
-
-/// Keepers store their events every few seconds, and a search should have every call that came before it.
-async fn flush(cluster: &Cluster) {
-    let flush = async |keeper: &config::Node| {
-        let asked = async {
-            Source::connect(keeper.client.as_slice(), Some(&Tls::of(cluster)))?.flush_trail().await
-        };
-        if let Err(error) = asked.await {
-            eprintln!("The latest calls to {} may be missing: {error:#}.", keeper.name);
-        }
-    };
-    join_all(cluster.keepers().map(flush)).await;
 }
 
 /// It always reads on in the shard that is furthest back.

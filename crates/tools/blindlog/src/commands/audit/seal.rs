@@ -6,7 +6,7 @@ use std::pin::pin;
 use anyhow::{Result, ensure};
 use backup::Time;
 use futures_util::TryStreamExt;
-use trail::{Link, Query};
+use trail::{Link, Purpose, Query};
 use transfer::Source;
 
 use crate::output::{counted, say};
@@ -20,7 +20,7 @@ pub async fn verify(shards: &[Source], earlier: Option<Seal>) -> Result<()> {
         earlier.as_ref().is_none_or(|it| it.0.len() == shards.len()),
         "that seal is of a cluster with another number of shards"
     );
-    let query = Query { verifies: true, ..Query::default() };
+    let query = Query::to(Purpose::Verify);
     let (mut seal, mut flaws) = (Seal(Vec::new()), Vec::new());
     for (shard, source) in shards.iter().enumerate() {
         let (mut search, mut last) = (pin!(source.search_trail(&query)), Default::default());

@@ -1,0 +1,54 @@
+//! Each generation has the administrator's `cluster.toml`, so that the layout, tuning and rights
+//! outlive that folder. The file holds no key.
+
+use anyhow::{Context, Result};
+use config::Cluster;
+use transfer::KeyValue;
+
+use crate::pack::{Contents, Pack, Row};
+use crate::selection::fingerprint;
+use crate::{Archive, Entry, Plan, Say};
+
+impl Archive {
+    /// Stores `text`, unless it is the last that the draft's generation has.
+    pub(crate) async fn save_configuration(&self, text: &str, draft: &mut Entry) -> Result<()> {
+        let (generation, digest) = (draft.generation().first, fingerprint(text.as_bytes()));
+        let is_same =
+            |it: &Pack| matches!(it.contents, Contents::Configuration(own) if own == digest);
+        if !draft
+            .configuration
+            .as_ref()
+            .is_some_and(|it| it.generation == generation && is_same(it))
+        {
+            let rows =
+                vec![Row::record(KeyValue { value: text.to_owned().into(), ..Default::default() })];
+            let contents = Contents::Configuration(digest);
+            draft.add(Pack::write(self.clone(), (generation, 0), contents, rows).await?);
+        }
+        Ok(())
+    }
+
+    /// The last that was stored.
+    pub async fn configuration(&self) -> Result<String> {
+        self.configuration_in(&self.newest().await?).await
+    }
+
+    async fn configuration_in(&self, entry: &Entry) -> Result<String> {
+        let pack = entry.configuration.as_ref().context("the backup has no cluster.toml yet")?;
+        Ok(String::from_utf8(pack.read(self).await?.pop().unwrap_or_default().value.into())?)
+    }
+}
+
+impl Plan {
+    /// The names of the clients that the backed-up cluster had, and `cluster` has not.
+    pub async fn clients_missing_in(&self, cluster: &Cluster, say: Say) -> Result<Vec<String>> {
+        let text = self.unless_damaged(
+            self.archive.configuration_in(&self.newest).await,
+            "cluster.toml",
+            say,
+        )?;
+        let old = text.and_then(|text| Cluster::parse(&text, cluster.path()).ok());
+        let names = old.iter().flat_map(Cluster::clients).map(|it| it.name.clone());
+        Ok(names.filter(|name| cluster.client(name).is_none()).collect())
+    }
+}

@@ -3,7 +3,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Output};
+use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
@@ -11,6 +11,9 @@ use serde::Deserialize;
 
 /// Where the scripted scenarios and the model check live. The quickest come first.
 const TESTED_CRATES: [&str; 6] = ["paxos", "values", "sim", "store", "acceptor", "model"];
+
+/// How `timeout` exits if it had to end its command.
+const TIMED_OUT: i32 = 124;
 
 /// Removes safeguards one at a time, and reports which check catches each.
 #[derive(Parser)]
@@ -23,6 +26,9 @@ struct Args {
     /// One for each core, unless given.
     #[arg(long)]
     threads: Option<usize>,
+    /// How long one crate's tests may take. Some mutants make a test wait for ever.
+    #[arg(long, default_value_t = 900)]
+    patience_seconds: u32,
     /// Only checks that each mutant still applies to the code.
     #[arg(long)]
     dry_run: bool,
@@ -51,6 +57,8 @@ struct Mutant {
     ids: bool,
     /// For a rule that lives in a driver, which the simulator replaces: the crate that tests it.
     tested_in: Option<String>,
+    /// The crate and the test that caught it last, which is tried before any search.
+    caught_by: Option<(String, String)>,
 }
 
 #[derive(Deserialize)]
@@ -125,13 +133,18 @@ impl Scratch {
         for path in ["Cargo.toml", "Cargo.lock", "crates", "docs", "examples"] {
             self.mirror(Path::new(path), &edited)?;
         }
+        if let Some((package, test)) = &mutant.caught_by
+            && let Some(failure) = self.test(package, test)?
+        {
+            return Ok(Some(failure));
+        }
         if let Some(package) = &mutant.tested_in {
-            return self.test(package);
+            return self.test(package, "");
         }
         let mut failure = self.simulate(mutant)?;
         for package in TESTED_CRATES {
             if failure.is_none() {
-                failure = self.test(package)?;
+                failure = self.test(package, "")?;
             }
         }
         Ok(failure)
@@ -154,30 +167,39 @@ impl Scratch {
         Ok(Some(format!("simulator{with}, {}", failure.replacen(" failed", "", 1))))
     }
 
-    fn test(&self, package: &str) -> Result<Option<String>> {
+    /// Runs the tests whose names contain `filter`. One that only hangs has caught nothing.
+    fn test(&self, package: &str, filter: &str) -> Result<Option<String>> {
         self.build(&["test", "--release", "--package", package, "--no-run"])?;
-        let output = self.cargo(&["test", "--release", "--package", package])?;
+        let mut command = self.command("timeout");
+        command.arg(self.args.patience_seconds.to_string());
+        command.args(["cargo", "test", "--release", "--package", package, "--", filter]);
+        let output = command.output()?;
         if output.status.success() {
             return Ok(None);
         }
         let report = String::from_utf8_lossy(&output.stdout);
         let test =
             report.lines().find_map(|it| it.strip_prefix("test ")?.strip_suffix(" ... FAILED"));
+        if test.is_none() && output.status.code() == Some(TIMED_OUT) {
+            eprintln!("the tests of {package} did not end in time");
+            return Ok(None);
+        }
         let test = test.with_context(|| format!("the tests of {package} died: {report}"))?;
         Ok(Some(format!("`{package}` test `{test}`")))
     }
 
     fn build(&self, args: &[&str]) -> Result<()> {
-        let output = self.cargo(args)?;
+        let output = self.command("cargo").args(args).output()?;
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         Ok(())
     }
 
-    fn cargo(&self, args: &[&str]) -> Result<Output> {
-        let mut cargo = Command::new("cargo");
-        cargo.args(args).current_dir(&self.copy).env("CARGO_TARGET_DIR", "target");
-        cargo.env("CARGO_INCREMENTAL", "1").env("CARGO_PROFILE_RELEASE_DEBUG", "false");
-        Ok(cargo.envs(self.args.threads.map(|it| ("CARGO_BUILD_JOBS", it.to_string()))).output()?)
+    fn command(&self, program: &str) -> Command {
+        let mut command = Command::new(program);
+        command.current_dir(&self.copy).env("CARGO_TARGET_DIR", "target");
+        command.env("CARGO_INCREMENTAL", "1").env("CARGO_PROFILE_RELEASE_DEBUG", "false");
+        command.envs(self.args.threads.map(|it| ("CARGO_BUILD_JOBS", it.to_string())));
+        command
     }
 
     /// The new text of each file that `mutant` changes.

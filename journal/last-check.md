@@ -24,7 +24,7 @@ a write or leaked. **Three failures led to changes in the system, and one to a c
 | | heavy: the same five | 5 | 0 | 157 | 4,099,162 | 1.8 s |
 | | heavy, four shards, with the round that had failed | 4 | 0 | 87 | 4,299,211 | 2.0 s |
 
-The secrecy audit and [a million seeds](../docs/safeguards.md#how-often-the-rare-paths-are-reached)
+The secrecy audit and [a million seeds](simulating-values.md#how-often-the-rare-paths-are-reached)
 with fixed seating passed at a4f9453 and at bee8bde. `go run ./rolling` passed at all three commits:
 its slowest write took 166 ms, and 413 ms with `-shards 4`. Before bee8bde, 85 more rounds passed on
 a trial of the fix in d4c339f.

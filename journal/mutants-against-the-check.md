@@ -28,3 +28,18 @@ Each passes, and was seen to fail with its mutant.
 
 The other mutants that had lost their catcher were caught by tests that were already there, and the safeguards now name those.
 The cold start with an old keeper's disk no longer catches `deal-the-trimmed`, though another story does.
+
+## Those that no seed catches
+
+- `wiped-is-suspect` and `count-damaged-votes` are slack. Within the budget, an acceptor that was
+  wiped or holds a rotten share is already one of the two that may fail us. They matter beyond it.
+- `keep-the-old-tail` is tidiness: the next write would displace the tail anyway.
+- `trim-ahead-of-the-collector` needs a backlog of tens of megabytes.
+- `answer-while-not-whole` is a second line of defence: no verified trim point leads there.
+- `weightless-shares` and `unbounded-inflow` need a flood that lasts, and few seeds flood at all.
+- `no-retained-log` and `retained-log-on-disk` need a keeper that starts over under sustained cleaning.
+- `wait-for-an-orphan` only makes recovery wait, with one disk rolled back and two acceptors silent.
+- `deal-the-trimmed` matters only once a share has moved between providers.
+- `never-repeat-the-last` matters only if no further write comes.
+- `unlocked-folder` and `unrevoked-certificate` belong to the drivers.
+- `unpinned-chore` and `long-queue` were each found by one seed in 120,000.

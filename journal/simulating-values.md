@@ -20,7 +20,7 @@ and its few keys were overwritten before anyone needed an old value.
 
 ## What it found
 
-None of these lost a write or gave a wrong answer. Each has a small test, and a [mutant](../docs/safeguards.md#values).
+None of these lost a write or gave a wrong answer. Each has a small test, and a [mutant](../crates/testing/sim/mutants/values.toml).
 
 | what happened | cause | fix |
 |---|---|---|
@@ -76,3 +76,38 @@ All 206 ran at df487ff, with 5,000 seeds each. Four were not caught. Each now ha
 - Nearly half of the mutants for values are caught only by a script or a crate's own test. Where a script catches one by chance, the next change may set it free, as happened above.
 - The rate of failures, four in 1.7 million seeds, suggests that another million would find more.
 - Real syncs are [tested apart](power-loss.md#with-values).
+
+## How often the rare paths are reached
+
+The counts are from [a million seeds](simulating-values.md#a-million-seeds) at df487ff, a quarter each with liars, moves, both and neither.
+One failed, and so did three in a later run. After their fixes, 440,000 ran clean. [A later million](checking-the-request-path.md#the-long-runs) had seven failures, all since fixed. Before values, [two million](two-million-seeds.md) ran clean at d2a2178.
+All of those are from before the fixes for the bugs found at 0acf3d4. [Fewer seeds](seeds-after-the-fixes.md) have run since.
+
+| path | seeds | times |
+|---|--:|--:|
+| a keeper became leader | 100% | 7,412,854 |
+| a later leader proposed a slot in flight again | 89% | 3,649,903 |
+| a keeper started over behind the trim point | 80% | 3,904,933 |
+| an acceptor was admitted after losing data | 66% | 4,282,210 |
+| an acceptor jumped to a trim point past its end | 62% | 15,896,526 |
+| an acceptor was backfilled with fragments | 56% | 11,634,462 |
+| a share number changed hands | 46% | 4,239,639 |
+| power failed in the middle of a write | 44% | 6,250,395 |
+| the storm ended with acceptors left down | 42% | 450,742 |
+| a keeper started over after damage | 30% | 777,955 |
+| an acceptor replaced a dealing that had lost | 28% | 731,995 |
+| a forged share was named | 26% | 709,298 |
+| a failed sync stopped a node | 25% | 900,919 |
+| every value was dealt afresh | 22% | 224,676 |
+| a fault struck at a release | 15% | 249,839 |
+| damaged shares were repaired | 11% | 190,746 |
+| a fault struck at a backfill | 10% | 186,989 |
+| a keeper found values missing or damaged | 10% | 154,253 |
+| a fault struck at a compaction | 9% | 241,852 |
+| an acceptor was admitted with damage still to repair | 6% | 68,658 |
+| a keeper dropped the values that it had kept, for lack of space | 2% | 22,444 |
+| a leader committed a slot after its successor had recovered | 0.084% | 890 |
+| a leader slowed writes for a node that could not gain | 0.024% | 241 |
+| an acceptor lost both copies of its hard state | 0.016% | 172 |
+| a stuck recovery was given up | 0.014% | 141 |
+

@@ -68,7 +68,7 @@ The table says how often its best guess names the replaced value: among all valu
 
 - Deaths do help a provider: by a factor of roughly 2 to 9 over a rival that pads. They help little over unpadded batches, which is what the log showed before.
 - Large, rare sizes are often linked under either design. Only padding by the client prevents that.
-- The size of a release matters. Small segments weaken it, and the early releases that the [threat model](../docs/threat-model.md#large-values) lists give most links away.
+- The size of a release matters. Small segments weaken it, and the early releases that the [threat model](../docs/threat-model/leaks.md#large-values) lists give most links away.
 - The provider guesses one edit at a time. Matching a whole release at once would do somewhat better, so these are not upper bounds.
 
 The rival reveals other things instead: when each segment goes, and from the burst before that, about how much of it lived. That is one figure for some 23,000 values.

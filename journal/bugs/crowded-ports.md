@@ -23,7 +23,7 @@ A caller of the monitor port that hung up ended the survey, so that each caller 
 **Cost.** One more thread for the monitor port. A client whose first flight has over 8 KiB is refused. Beside a flood, a new connection takes up to a second longer.
 
 **What no node can do.** Tell callers at one address apart before it has signed for them, or a stranger with thousands of addresses from thousands of clinics.
-The [threat model](../../docs/threat-model.md#bounds-on-peers-and-strangers) says what holds then.
+The [threat model](../../docs/threat-model/bounds.md#bounds-on-peers-and-strangers) says what holds then.
 
 ## A full port dropped callers while its line was moving
 

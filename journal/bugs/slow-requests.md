@@ -11,7 +11,7 @@ every 10 s. No keeper answered a read for the whole 50 s.
 **Fix.** All that a keeper has for its clients is in pools that are shared by name (`etcd-api/pool.rs`, with the sizes in `quota.rs`). A name must leave a third
 as much free as it holds. So one alone gets three quarters, and the next always finds room. Nothing has to be taken back, and there is no deadline that an
 honest slow link could miss. Within a name, a connection leaves four times what it holds to the others, since clinics may share a certificate.
-[The threat model](../../docs/threat-model.md#bounds-on-clients) has the bounds, and what they do not do.
+[The threat model](../../docs/threat-model/bounds.md#bounds-on-clients) has the bounds, and what they do not do.
 
 **Tests.** `TestSlowRequestsShutOutNobodyBeforeARevocation` failed before, and now every read is answered. `pool.rs` has tests of the rule.
 

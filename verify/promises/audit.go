@@ -4,15 +4,35 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"os/exec"
+	"slices"
+	"strings"
 	"syscall"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	grpcstatus "google.golang.org/grpc/status"
 )
 
 type auditLine struct {
-	Key, Method, Outcome string
-	Revision             int64
+	Key, Method, Outcome, Keeper, Client, User string
+	Revision                                   int64
+	Time                                       time.Time
+}
+
+func (r *run) trail(flags ...string) (lines []auditLine) {
+	for text := range bytes.Lines(checked(exec.Command(options.binary, append([]string{"audit", "--config", r.config()}, flags...)...).Output())) {
+		var line auditLine
+		must(json.Unmarshal(text, &line))
+		lines = append(lines, line)
+	}
+	return lines
 }
 
 // No keeper crashes while it has calls to store, so the trail must have each once. It is then rebuilt from shares.
@@ -51,9 +71,8 @@ func audited(r *run) {
 func (r *run) differencesFromTrail() (wrong []string, puts int) {
 	inserted := span{prefix(0) + "n", prefix(0) + "o"}
 	lines := map[string][]auditLine{}
-	for text := range bytes.Lines(checked(exec.Command(options.binary, "audit", "--config", r.config(), "--prefix", inserted.from).Output())) {
-		var line auditLine
-		if must(json.Unmarshal(text, &line)); line.Method == "Put" {
+	for _, line := range r.trail("--prefix", inserted.from) {
+		if line.Method == "Put" {
 			lines[line.Key] = append(lines[line.Key], line)
 		}
 	}
@@ -76,4 +95,55 @@ func (r *run) differencesFromTrail() (wrong []string, puts int) {
 		}
 	}
 	return wrong, puts
+}
+
+// A clinic reads, and is denied, while keepers crash. Only the last calls before a keeper's next start may be missing.
+func auditedThroughCrashes(r *run) {
+	var calls []auditLine
+	keepers, clinic := r.keepers(), map[*node]pb.KVClient{}
+	for _, keeper := range keepers {
+		clinic[keeper] = pb.NewKVClient(dial(tlsConfig(r.admin()+"/bundles/clinic/pki", "client"), keeper))
+	}
+	stop := keepDoing(1, func(context.Context) {
+		keeper, number := keepers[rand.IntN(len(keepers))], r.load.ids.Add(1)
+		call := auditLine{Key: fmt.Sprint([]string{"own/1/", "other/1/"}[number%2], number), Method: "Range", Keeper: keeper.name, Client: "clinic", User: fmt.Sprint("dr.", number), Time: time.Now()}
+		ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(context.Background(), "blindlog-user", call.User), time.Second)
+		defer cancel()
+		response, err := clinic[keeper].Range(ctx, &pb.RangeRequest{Key: []byte(call.Key)})
+		call.Revision = response.GetHeader().GetRevision()
+		if call.Outcome = map[codes.Code]string{codes.OK: "ok", codes.PermissionDenied: "denied"}[grpcstatus.Code(err)]; call.Outcome != "" {
+			calls = append(calls, call)
+		}
+		sleep(0.02)
+	})
+	sleep(2)
+	output := strings.Fields(string(checked(exec.Command(options.binary, "audit", "--config", r.config(), "--verify").Output())))
+	failovers(r)
+	stop()
+	verified, ok := r.command(60, "audit", "--verify", "--seal", output[len(output)-1])
+	r.judge("S16", ok, "a seal from before the crashes: %s", verified)
+
+	byUser, lives := map[string][]auditLine{}, map[string][]auditLine{}
+	for _, line := range r.trail() {
+		if byUser[line.User] = append(byUser[line.User], line); strings.HasPrefix(line.Method, "Keeper") {
+			lives[line.Keeper] = append(lives[line.Keeper], line)
+		}
+	}
+	var wrong []string
+	dropped, lacksUntil := 0, map[string]time.Time{}
+	for _, call := range calls {
+		found, life := byUser[call.User], lives[call.Keeper]
+		next := slices.IndexFunc(life, func(it auditLine) bool { return it.Time.After(call.Time) })
+		if len(found) == 0 && next >= 0 && life[next].Method == "KeeperStarted" {
+			dropped, lacksUntil[call.Keeper] = dropped+1, life[next].Time
+			continue
+		}
+		if len(found) == 1 && found[0].Time.Sub(call.Time).Abs() < 2*time.Second {
+			call.Time = found[0].Time
+		}
+		if len(found) != 1 || found[0] != call || call.Time.Before(lacksUntil[call.Keeper]) {
+			wrong = append(wrong, fmt.Sprint(call, found))
+		}
+	}
+	r.judge("S16", len(wrong) == 0 && dropped < len(calls), "of %d calls, crashes dropped %d, and %d are wrong, missing or after a gap: %.1000s", len(calls), dropped, len(wrong), fmt.Sprint(wrong))
 }

@@ -38,8 +38,12 @@ func backedUp(script func(*run)) func(*run) {
 			output, succeeded := r.command(120, "backup", "--to", place, key, flag)
 			r.judge("B1", succeeded, "backup %s: %s", flag, output)
 		}
+		prefixes := []string{allPartitions.from}
 		for partition := range partitions {
-			output, _ := r.command(120, "restore", "--from", place, key, "--prefix", prefix(partition))
+			prefixes = append(prefixes, prefix(partition))
+		}
+		for _, prefix := range prefixes {
+			output, _ := r.command(120, "restore", "--from", place, key, "--prefix", prefix)
 			r.judge("B1", strings.Contains(output, " 0 brought back, 0 overwritten, 0 deleted"), "the backup differs: %s", output)
 		}
 	}

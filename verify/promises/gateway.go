@@ -43,7 +43,7 @@ func (c *cluster) httpClient(http2 bool) *http.Client {
 
 func inAnyForm(ctx context.Context, method string, request, reply any, to *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
 	clients := gateways.Load()
-	if _, isCompact := request.(*etcdserverpb.CompactionRequest); clients == nil || isCompact {
+	if _, isCompact := request.(*etcdserverpb.CompactionRequest); clients == nil || isCompact || !strings.Contains(method, ".KV/") {
 		return invoke(ctx, method, request, reply, to, options...)
 	}
 	form := rand.IntN(len(*clients) + 1)

@@ -60,6 +60,13 @@ func (l *load) transactAnywhere(request *pb.TxnRequest) *pb.TxnResponse {
 	})
 }
 
+// grant makes one try, and returns 0 unless that succeeds.
+func (l *load) grant(ttl int64) int64 {
+	return atAnyKeeper(l, func(ctx context.Context, to *grpc.ClientConn) (*pb.LeaseGrantResponse, error) {
+		return pb.NewLeaseClient(to).LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: ttl})
+	}).GetID()
+}
+
 // live renews for a while, at times at the last moment, and then revokes the lease or lets it expire.
 func (h *holder) live(stopped context.Context) {
 	if h.begin(); len(h.keys) == 0 {
@@ -95,13 +102,9 @@ func (h *holder) complain(format string, args ...any) {
 
 func (h *holder) begin() {
 	h.lastsUntil = now() + seconds(float64(h.ttl))
-	granted := atAnyKeeper(h.load, func(ctx context.Context, to *grpc.ClientConn) (*pb.LeaseGrantResponse, error) {
-		return pb.NewLeaseClient(to).LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: h.ttl})
-	})
-	if granted == nil {
+	if h.id = h.load.grant(h.ttl); h.id == 0 {
 		return
 	}
-	h.id = granted.ID
 	for _, partition := range rand.Perm(10)[:2] {
 		key := fmt.Sprintf("k/l%d/%x", partition, h.id)
 		put := putOp(key, nil)

@@ -2,7 +2,10 @@ package main
 
 // Scenarios that begin with an earlier release, and go on with today's on its folders.
 
-import "syscall"
+import (
+	"strings"
+	"syscall"
+)
 
 // upgraded has the earlier release save records under load. One node of each kind then falls
 // behind, all stop, and today's program starts on what is left, only to crash again at once.
@@ -30,8 +33,22 @@ func upgraded(script func(*run)) func(*run) {
 		}
 		r.mustGiveBack("O10", r.keepers(), "after the upgrade")
 		r.settle()
+		r.goBackInVain(r.keepers().any(), r.acceptors().any())
 		script(r)
 	}
+}
+
+// goBackInVain starts the earlier release on folders that today's has opened.
+func (r *run) goBackInVain(ns ...*node) {
+	r.kill(ns...)
+	for _, n := range ns {
+		digest := func() string { return shell("cd %s && find . -type f | sort | xargs cksum", n.folder()) }
+		before := digest()
+		output := shell("timeout 20 %s serve --config %s/cluster.toml --node %s 2>&1; echo exit $?", options.earlier, n.dir, n)
+		isRefused := strings.HasSuffix(output, "exit 1") && strings.Contains(output, "format")
+		r.judge("O5", isRefused && digest() == before, "the earlier release on the folder of %s: %s", n, output)
+	}
+	r.settle()
 }
 
 // Two acceptors are refilled by today's program. New keepers then have them, and three of the old five.

@@ -64,6 +64,15 @@ use readers::Readers;
 use rights::Gate;
 use routing::Branches;
 
+/// All that reads a client's bytes before they are a request.
+#[cfg(feature = "fuzz")]
+pub mod decoders {
+    pub use crate::gateway::methods::Method as JsonMethod;
+    pub use crate::gzip::{inflate, inflated_length};
+    pub use crate::metadata::Metadata;
+    pub use crate::operations::count as count_operations;
+}
+
 /// What all connections share.
 struct Api {
     /// As it was at the start, for what never changes.

@@ -76,6 +76,24 @@ pub const CONFIGURATION: Target = Target {
     },
 };
 
+/// What an operator gives to `init`. The `cluster.toml` that is made of it must load.
+pub const DESCRIPTION: Target = Target {
+    name: "description",
+    seeds: || {
+        let lines = config::EXAMPLE_DESCRIPTION.lines().filter(|line| !line.starts_with('#'));
+        let example = Vec::from_iter(lines).join("\n");
+        let lab = "[[client]]\nname = 'lab'\nread = ['patient/*/lab/']\nput = ['patient/*/new/']";
+        vec![format!("shards = 3\nspread = ['patient/']\n{example}\n{lab}").into()]
+    },
+    feed: |input| {
+        let folder = crate::real_files::scratch();
+        let path = folder.path().join("description.toml");
+        std::fs::write(&path, input).unwrap();
+        let laid_out = config::lay_out(&path, DEV.id).map_err(|error| error.to_string());
+        laid_out.map(|text| Cluster::parse(&text, "cluster.toml").unwrap()).is_ok()
+    },
+};
+
 fn use_log(disk: Arc<dyn Disk>) -> segments::Result<()> {
     let mut log = Log::open(disk.clone(), OPTIONS)?;
     let (reader, span) = (log.reader(), log.span());

@@ -5,13 +5,16 @@
 //! stop accidents and not attackers, so targets make them right before the code under test looks.
 
 mod acceptors;
+mod audit;
 mod backups;
+mod clients;
 mod cluster;
 mod conversations;
 mod files;
 mod fixture;
 #[cfg(test)]
 mod found;
+mod histories;
 mod journal;
 mod keys;
 mod links;
@@ -46,7 +49,7 @@ pub struct Target {
     pub feed: fn(&[u8]) -> bool,
 }
 
-pub const TARGETS: [Target; 28] = [
+pub const TARGETS: [Target; 37] = [
     links::FRAMES,
     links::HELLO,
     links::BADGE,
@@ -75,6 +78,15 @@ pub const TARGETS: [Target; 28] = [
     keys::KEYRINGS,
     backups::BACKUP,
     files::CONFIGURATION,
+    files::DESCRIPTION,
+    clients::JSON,
+    clients::GZIP,
+    clients::OPERATIONS,
+    clients::METADATA,
+    audit::EVENTS,
+    audit::PAGES,
+    histories::FEATURES,
+    histories::LOADS,
 ];
 
 impl Target {
@@ -84,8 +96,14 @@ impl Target {
 
     /// If so, an input takes up to a hundred times as long.
     pub fn is_slow(&self) -> bool {
-        let on_real_files = [stores::INDEX_FILES, keys::KEYRINGS, backups::BACKUP];
-        self.runs_a_cluster() || on_real_files.iter().any(|it| it.name == self.name)
+        let slow = [
+            stores::INDEX_FILES,
+            keys::KEYRINGS,
+            backups::BACKUP,
+            files::DESCRIPTION,
+            histories::FEATURES,
+        ];
+        self.runs_a_cluster() || slow.iter().any(|it| it.name == self.name)
     }
 
     fn runs_a_cluster(&self) -> bool {

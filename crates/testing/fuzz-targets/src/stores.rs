@@ -153,9 +153,11 @@ pub const COMMANDS_WITH_VALUES: Target = Target {
     feed: |input| Store::with_values().serve(input),
 };
 
-struct Store {
-    parts: store::Store,
-    reader: Reader,
+pub struct Store {
+    pub parts: store::Store,
+    pub reader: Reader,
+    /// Without this, time stands still.
+    pub batch_time: Option<Duration>,
     disk: Arc<MemoryDisk>,
     index: Arc<MemoryIndex>,
     options: Options,
@@ -163,17 +165,25 @@ struct Store {
 }
 
 impl Store {
-    fn open(
+    pub fn open(
         disk: Arc<MemoryDisk>,
         index: Arc<MemoryIndex>,
         options: Options,
     ) -> store::Result<Self> {
         let folder = Folder::new(disk.clone(), index.clone(), options.clone());
         let parts = folder.open()?;
-        Ok(Self { reader: parts.reader.clone(), parts, disk, index, options, applied: Vec::new() })
+        Ok(Self {
+            reader: parts.reader.clone(),
+            parts,
+            batch_time: None,
+            disk,
+            index,
+            options,
+            applied: Vec::new(),
+        })
     }
 
-    fn empty() -> Self {
+    pub fn empty() -> Self {
         Self::open(Arc::default(), Arc::default(), store_options()).unwrap()
     }
 
@@ -221,23 +231,26 @@ impl Store {
         self.parts.applier.apply(vec![entry])
     }
 
-    fn execute(&mut self, machine: Arc<dyn StateMachine>, command: Bytes) -> store::Result<Bytes> {
-        let mut executor = Executor::new(
-            self.reader.clone(),
-            machine,
-            self.options.clone(),
-            StdRng::seed_from_u64(0),
-        );
-        Ok(self.run(&mut executor, vec![command], None)?.remove(0))
+    pub fn execute(
+        &mut self,
+        machine: Arc<dyn StateMachine>,
+        command: Bytes,
+    ) -> store::Result<Bytes> {
+        Ok(self.run(&mut self.executor(machine), vec![command], None)?.remove(0))
     }
 
-    fn run(
+    pub fn executor(&self, machine: Arc<dyn StateMachine>) -> Executor {
+        Executor::new(self.reader.clone(), machine, self.options.clone(), StdRng::seed_from_u64(0))
+    }
+
+    pub fn run(
         &mut self,
         executor: &mut Executor,
         commands: Vec<Bytes>,
         chunk: Option<store::gc::Chunk>,
     ) -> store::Result<Vec<Bytes>> {
-        let (now, committed) = (SystemTime::UNIX_EPOCH, self.reader.snapshot());
+        let elapsed = self.batch_time.unwrap_or_default() * self.applied.len() as u32;
+        let (now, committed) = (SystemTime::UNIX_EPOCH + elapsed, self.reader.snapshot());
         let work = Work {
             commands,
             must_not_wait: Vec::new(),
@@ -247,7 +260,7 @@ impl Store {
             bytes_max: usize::MAX,
             chunk,
             now,
-            since_last_run: None,
+            since_last_run: self.batch_time,
             committed,
             low_on_space: false,
             drops_history: false,
@@ -275,12 +288,7 @@ impl Store {
         machine: Arc<dyn StateMachine>,
         command: Bytes,
     ) -> store::Result<()> {
-        let mut executor = Executor::new(
-            self.reader.clone(),
-            machine,
-            self.options.clone(),
-            StdRng::seed_from_u64(0),
-        );
+        let mut executor = self.executor(machine);
         let mut gc_scanner = store::gc::Scanner::new(&executor);
         for _ in 0..3 {
             let chunk = gc_scanner.scan(&executor)?;
@@ -313,7 +321,7 @@ pub fn entries_with_values() -> Vec<Entry> {
     store.applied
 }
 
-fn records() -> Arc<dyn StateMachine> {
+pub fn records() -> Arc<dyn StateMachine> {
     Arc::new(Records::new(Retention { age: Duration::MAX, bytes: u64::MAX, grows: false }))
 }
 

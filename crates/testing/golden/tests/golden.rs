@@ -26,7 +26,14 @@ use syn::visit_mut::{self, VisitMut};
 use syn::{Attribute, Item, Visibility};
 
 /// Their seeds have fresh keys, follow the simulator's timing, or come from no encoder of ours.
-const NOT_PINNED: [&str; 8] = [
+const NOT_PINNED: [&str; 15] = [
+    "description",
+    "json",
+    "gzip",
+    "operations",
+    "metadata",
+    "audit-pages",
+    "features",
     "index-files",
     "badge",
     "renewal",

@@ -5,7 +5,7 @@
 
 pub mod http1;
 pub mod http2;
-mod methods;
+pub mod methods;
 mod pipe;
 
 use std::sync::Arc;

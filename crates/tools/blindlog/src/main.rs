@@ -14,7 +14,7 @@ use clap::{CommandFactory, Parser};
 
 use crate::commands::{
     apply, audit, backup, cert, declare_lost, dev, disk_key, erase, fetch, import, init, inspect,
-    plan, rebalance, recover, redeal, replace, restore, serve, site_key, status, upgrade,
+    plan, rebalance, record, recover, redeal, replace, restore, serve, site_key, status, upgrade,
 };
 use crate::process::logging::Log;
 use crate::process::{allow_many_open_files, run_on};
@@ -28,6 +28,10 @@ use crate::process::{allow_many_open_files, run_on};
 enum Command {
     /// Run a whole cluster on this machine, to try blindlog or to develop against it
     Dev(dev::Args),
+    /// Save one record, to try a cluster out. Applications use any etcd client
+    Put(record::Put),
+    /// Print one record's value
+    Get(record::Record),
     /// Turn a description of sites and hosts into a cluster.toml, and a bundle for each machine
     Init(init::Args),
     /// Check a layout, and explain what it survives and what it costs
@@ -102,6 +106,8 @@ fn main() -> ExitCode {
     allow_many_open_files();
     let outcome = match command {
         Command::Dev(args) => run_on(1, dev::run(args)),
+        Command::Put(args) => run_on(1, record::put(args)),
+        Command::Get(args) => run_on(1, record::get(args)),
         Command::Serve(args) => serve::run(args),
         Command::Status(args) => run_on(1, status::run(args)),
         Command::Inspect(args) => inspect::run(args),

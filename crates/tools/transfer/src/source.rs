@@ -127,6 +127,11 @@ impl Source {
         Ok(self.range(RangeRequest { count_only: true, ..range(key, end, 0) }).await?.count)
     }
 
+    /// The present record with this key.
+    pub async fn get(&self, key: Bytes) -> Result<Option<KeyValue>> {
+        Ok(self.range(RangeRequest { key, ..Default::default() }).await?.kvs.pop())
+    }
+
     /// The records from the key `from` on, in order.
     pub fn records(&self, from: Bytes, revision: i64) -> Rows {
         self.fetch(self.keys(from, revision), revision)

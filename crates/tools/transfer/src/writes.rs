@@ -1,15 +1,25 @@
-//! The few writes that backups and restores send to a running blindlog.
+//! The few writes that commands send to a running blindlog.
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use etcd_proto::kv_client::KvClient;
 use etcd_proto::load_request::Step;
 use etcd_proto::loader_client::LoaderClient;
-use etcd_proto::{BackupNote, LoadRequest, TxnRequest};
+use etcd_proto::{BackupNote, LoadRequest, PutRequest, TxnRequest};
 use paxos::ShardId;
 
 use crate::Source;
 
 impl Source {
+    /// Returns its revision.
+    pub async fn put(&self, key: Bytes, value: Bytes) -> Result<i64> {
+        // A lone put goes to its key's shard, whichever is named.
+        let request = once(PutRequest { key, value, ..Default::default() }, ShardId(0));
+        let call = async |channel| KvClient::new(channel).put(request()).await;
+        let header = self.endpoints.call(call).await?.into_inner().header;
+        Ok(header.context("the answer has no header")?.revision)
+    }
+
     /// Returns whether its comparisons held. It may span the partitions of `shard`.
     pub async fn transact(&self, shard: ShardId, txn: TxnRequest) -> Result<bool> {
         let request = once(txn, shard);

@@ -14,6 +14,7 @@ pub mod init;
 pub mod inspect;
 pub mod plan;
 pub mod rebalance;
+pub mod record;
 pub mod recover;
 pub mod redeal;
 pub mod replace;

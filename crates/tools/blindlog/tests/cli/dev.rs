@@ -1,10 +1,32 @@
-//! `dev`, `serve`, `status` and `plan`.
+//! `dev`, `serve`, `put`, `get`, `status` and `plan`.
 
 use std::net::TcpListener;
 
 use rustix::process::{Signal, kill_process};
 
-use crate::harness::{Site, assert_refused, eventually, is_gone};
+use crate::harness::{Site, assert_refused, eventually, is_gone, paste};
+
+#[test]
+fn the_lines_that_dev_prints_save_a_record_and_read_it_back_without_two_machines() {
+    let site = Site::new();
+    let (_dev, output) = site.dev_with_output("--shards 2");
+    let run = |part| {
+        paste(output.iter().find(|it| it.starts_with("  ") && it.contains(part)).unwrap()).unwrap()
+    };
+    assert_refused(site.run("get patient/7/allergy"), "there is no record");
+    assert!(run(" put --config ").starts_with("Saved at revision"));
+    assert_eq!(run(" grep "), "no acceptor has it\n");
+    assert!(run(" inspect ").contains("share"));
+    run(" kill ");
+    for name in ["keeper-a1", "acceptor-3"] {
+        eventually("the node to be reaped", || is_gone(site.pid(name)));
+    }
+    assert_eq!(run(" get --config "), "penicillin\n");
+    assert!(run(" status ").contains("down"));
+
+    std::fs::write(site.path("data/acceptor-3/leak"), "penicillin").unwrap();
+    assert!(run(" grep ").ends_with("acceptor-3/leak\n"));
+}
 
 #[test]
 fn a_cluster_is_created_stopped_and_resumed_with_its_records() {

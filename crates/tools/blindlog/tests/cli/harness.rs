@@ -74,11 +74,17 @@ impl Site {
 
     /// Starts `blindlog dev`, and returns once it is ready.
     pub fn dev(&self, flags: &str) -> Running {
+        self.dev_with_output(flags).0
+    }
+
+    /// Also returns the lines that it printed until then.
+    pub fn dev_with_output(&self, flags: &str) -> (Running, Vec<String>) {
         let mut command = self.command(&format!("dev --base-port {} {flags}", self.base_port));
         let mut dev = Running(command.stdout(Stdio::piped()).spawn().unwrap());
-        let mut lines = BufReader::new(dev.0.stdout.take().unwrap()).lines();
-        assert!(lines.any(|line| line.unwrap().starts_with("ready")));
-        dev
+        let lines = BufReader::new(dev.0.stdout.take().unwrap()).lines().map(Result::unwrap);
+        let mut output = Vec::new();
+        assert!(lines.inspect(|it| output.push(it.clone())).any(|it| it.starts_with("ready")));
+        (dev, output)
     }
 
     pub fn serve(&self, name: &str) -> Running {
@@ -201,6 +207,13 @@ impl Drop for Running {
     fn drop(&mut self) {
         self.stop(Signal::TERM);
     }
+}
+
+/// Runs a line as a shell in some other folder would.
+pub fn paste(line: &str) -> Result<String, String> {
+    let mut shell = Command::new("sh");
+    shell.current_dir("/").args(["-c", line]);
+    finish(shell)
 }
 
 pub fn is_gone(pid: Pid) -> bool {

@@ -2,19 +2,20 @@
 
 mod folder;
 mod processes;
+mod tour;
 
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use config::Cluster;
-use net::pki;
+use config::{Cluster, Node};
 use paxos::Sharing;
 use tokio::net::TcpStream;
 
 use self::folder::Folder;
 use self::processes::Processes;
+use self::tour::quoted;
 use crate::health::census::Census;
 use crate::health::overview::Overview;
 use crate::output::{say, table};
@@ -118,7 +119,7 @@ fn describe(args: &Args, folder: &Folder) {
         quorums.accept(),
     ));
     let rows = cluster.nodes().iter().map(|node| {
-        let is_trusted = cluster.zones().iter().any(|zone| zone.name == node.zone && zone.trusted);
+        let is_trusted = is_trusted(cluster, node);
         [
             node.name.clone(),
             format!("{} ({})", node.zone, if is_trusted { "trusted" } else { "untrusted" }),
@@ -129,23 +130,18 @@ fn describe(args: &Args, folder: &Folder) {
     });
     say(table(["NODE", "ZONE", "HOLDS", "CLIENTS", "METRICS"], rows));
 
-    let endpoints: Vec<_> = client_addresses(cluster).map(|at| format!("https://{at}")).collect();
-    say(format!(
-        "\nLogs are in {:?}. Save a record, from another terminal:\n\n  etcdctl --endpoints {} \
-         --cacert {:?} --cert {:?} --key {:?} put patient/7/allergy penicillin\n\nSee how the \
-         nodes are:\n\n  {:?} status --config {:?}\n",
-        folder.run_dir(),
-        endpoints.join(","),
-        pki::certificate_path(cluster, pki::AUTHORITY),
-        pki::certificate_path(cluster, pki::CLIENT),
-        pki::key_path(cluster, pki::CLIENT),
-        std::env::current_exe().unwrap_or_else(|_| "blindlog".into()),
-        cluster.path(),
-    ));
+    say(format!("\nLogs are in {}. Try these in another terminal.\n", quoted(&folder.run_dir())));
+    for (purpose, commands) in tour::steps(folder) {
+        say(format!("{purpose}:\n\n  {}\n", commands.join("\n  ")));
+    }
     let mut keepers = cluster.nodes().iter().filter(|node| node.client.is_some());
     if let Some(address) = keepers.find_map(|node| node.monitor.as_ref()) {
-        say(format!("Or watch them in a browser: http://{address}/\n"));
+        say(format!("Watch the nodes in a browser: http://{address}/\n"));
     }
+}
+
+fn is_trusted(cluster: &Cluster, node: &Node) -> bool {
+    cluster.zones().iter().any(|zone| zone.name == node.zone && zone.trusted)
 }
 
 fn client_addresses(cluster: &Cluster) -> impl Iterator<Item = &str> {

@@ -12,6 +12,7 @@ use futures_util::future::join_all;
 use tokio::process::{Child, Command};
 
 use super::Folder;
+use super::tour::{command, quoted};
 use crate::output::say;
 
 #[derive(Default)]
@@ -39,10 +40,9 @@ impl Processes {
         join_all(self.0.iter_mut().map(async |(name, child)| {
             let how = child.wait().await.map_or_else(|e| e.to_string(), |end| end.to_string());
             say(format!(
-                "{name} has stopped ({how}); see {:?}. To bring it back:\n  blindlog serve \
-                 --config {:?} --node {name}",
-                folder.log_path(name),
-                folder.cluster.path(),
+                "{name} has stopped ({how}); see {}. To bring it back:\n  {} --node {name}",
+                quoted(&folder.log_path(name)),
+                command(folder, "serve"),
             ));
         }))
         .await;

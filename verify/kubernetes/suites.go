@@ -1,4 +1,7 @@
-// Package kubernetes runs Kubernetes on blindlog. This import keeps what its storage tests need in go.mod.
+// Package kubernetes runs Kubernetes on blindlog. These imports keep what its storage tests need in go.mod.
 package kubernetes
 
-import _ "k8s.io/apiserver/pkg/storage/etcd3"
+import (
+	_ "k8s.io/apiserver/pkg/storage/cacher"
+	_ "k8s.io/apiserver/pkg/storage/etcd3"
+)

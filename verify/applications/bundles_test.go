@@ -103,6 +103,14 @@ func TestAPrefixThatFitsInNoSlotIsDeleted(t *testing.T) {
 	if gone.Deleted != 16*44 || then.Count != 1 || gone.Header.Revision != then.Header.Revision {
 		t.Fatalf("%d were deleted at revision %d, and %d left", gone.Deleted, gone.Header.Revision, then.Count)
 	}
+	// With etcd, this is how one gets back what was deleted by mistake.
+	_, err := client.Get(bounded(t), "old/", clientv3.WithPrefix(), clientv3.WithRev(gone.Header.Revision-1))
+	if !strings.Contains(fmt.Sprint(err), "read at 18 or earlier") {
+		t.Fatalf("a read between the pieces got %v", err)
+	}
+	if before := do(t, client, clientv3.OpGet("old/", clientv3.WithPrefix(), clientv3.WithCountOnly(), clientv3.WithRev(18))).Get(); before.Count != gone.Deleted {
+		t.Fatalf("%d were there before", before.Count)
+	}
 	do(t, client, clientv3.OpPut("old/new", ""))
 	again := doAs(t, client, "delete", clientv3.OpDelete("old/", clientv3.WithPrefix())).Del()
 	if again.Deleted != gone.Deleted || again.Header.Revision != gone.Header.Revision || count(t, client, "old/") != 1 {

@@ -123,6 +123,21 @@ func TestARangeOverShardsNeedsRoomOnlyForWhatItReturns(t *testing.T) {
 func TestKeysOfSeveralShardsAreSortedByValuesThatWouldNotFit(t *testing.T) {
 	c := cluster.ForTest(t, cluster.Options{Shards: 2, PartitionDepth: 2, SpareKeeper: true})
 	putInPartitions(t, connect(t, c, c.Keepers()[0]), 100, 1<<20)
-	_, err := getFromAllShards(t, connect(t, c, c.Named("keeper-spare")), clientv3.WithKeysOnly(), clientv3.WithSort(clientv3.SortByValue, clientv3.SortAscend))
-	must(t, err)
+	spare := connect(t, c, c.Named("keeper-spare"))
+	// Values fall as keys rise. Without an order, etcd sorts the first keys, and one more than the limit.
+	for _, want := range []struct {
+		order                    clientv3.SortOrder
+		limit, keys, first, step int
+	}{{clientv3.SortAscend, 0, 100, 99, -1}, {clientv3.SortDescend, 99, 99, 0, 1}, {clientv3.SortNone, 98, 98, 98, -1}} {
+		got, err := getFromAllShards(t, spare, clientv3.WithKeysOnly(), clientv3.WithSort(clientv3.SortByValue, want.order), clientv3.WithLimit(int64(want.limit)))
+		must(t, err)
+		if len(got.Kvs) != want.keys || got.More != (want.keys < 100) || got.Count != 100 {
+			t.Fatalf("%+v: got %d of %d keys, and more: %v", want, len(got.Kvs), got.Count, got.More)
+		}
+		for place, record := range got.Kvs {
+			if string(record.Key) != numberedKey(want.first+place*want.step)+"/chart" || len(record.Value) > 0 {
+				t.Fatalf("%+v: key %d is %s, with %d bytes", want, place, record.Key, len(record.Value))
+			}
+		}
+	}
 }

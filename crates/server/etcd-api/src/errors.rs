@@ -46,8 +46,12 @@ pub fn is_unknown_outcome(status: &Status) -> bool {
     status.message() == TIMED_OUT
 }
 
+pub fn is(status: &Status, rejection: Rejection) -> bool {
+    status.message() == rejection.to_string()
+}
+
 pub fn is_deleting(status: &Status) -> bool {
-    status.message() == Rejection::Deleting.to_string()
+    is(status, Rejection::Deleting)
 }
 
 pub fn permission_denied() -> Status {
@@ -60,7 +64,7 @@ pub fn rejected(rejection: Rejection) -> Status {
         EmptyKey | KeyNotFound | ValueProvided | LeaseProvided | InvalidSort
         | TooManyOperations | DuplicateKey | RequestTooLarge | KeyTooLong | KeyTooDeep
         | SpansShards | CompactsShards | InvalidId | IdReused => Code::InvalidArgument,
-        Compacted | FutureRevision => Code::OutOfRange,
+        Compacted | FutureRevision | WithinDelete { .. } => Code::OutOfRange,
         NoSpace | ResponseTooLarge | TooManyKeys | Unfinished | TooManyIds => {
             Code::ResourceExhausted
         }

@@ -10,6 +10,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
+use etcd_proto::range_request::SortOrder;
 use etcd_proto::{RangeRequest, RangeResponse};
 use futures_util::future::{Either, select};
 use h2::RecvStream;
@@ -42,7 +43,7 @@ struct Cursor {
 }
 
 /// The responses of one call.
-struct Stream<'a> {
+pub struct Stream<'a> {
     api: &'a Api,
     quota: &'a ConnectionQuota,
     range: &'a RangeRequest,
@@ -50,11 +51,11 @@ struct Stream<'a> {
     cursors: Vec<Cursor>,
     sent: i64,
     /// For the chunks that wait to be merged.
-    _room: Option<Grant>,
+    pub room: Option<Grant>,
 }
 
 /// An encoded `RangeResponse`. The last one has the shard that its header is to name.
-struct Response(Bytes, Option<ShardId>);
+pub struct Response(pub Bytes, pub Option<ShardId>);
 
 impl Connection {
     pub async fn stream_range(
@@ -94,11 +95,17 @@ impl Connection {
         unless_failed(check(&request, &range), &mut entry)?;
         let may_stall = || self.sending.is_recent() || !quota.chunks.is_wanted();
 
-        let mut stream =
-            Stream { api, quota, range: &range, cursors: Vec::new(), sent: 0, _room: None };
+        let mut stream = Stream::new(api, quota, &range);
         let first = async {
-            if range.count_only || range.range_end.is_empty() {
-                let answer = api.kv(request.clone(), permit, quota, terms, meter).await?;
+            if range.count_only || range.range_end.is_empty() || !records::is_in_order(&range) {
+                let answer = loop {
+                    match api.kv(request.clone(), permit, quota, terms, meter).await {
+                        Err(error) if errors::is_deleting(&error) => {
+                            api.pause_for_deletion().await?
+                        }
+                        answer => break answer?,
+                    }
+                };
                 let shard = answer.shard;
                 return Ok(Response(answer.into_response(quota.calls.empty_grant()), Some(shard)));
             }
@@ -142,7 +149,7 @@ impl Connection {
 /// With etcd's errors.
 fn check(request: &Request, range: &RangeRequest) -> Result<(), Status> {
     request.validate(|| config::TxnLimits::ETCD).map_err(errors::rejected)?;
-    if !records::is_in_order(range) {
+    if !records::is_in_order(range) && range.sort_order() != SortOrder::None {
         return Err(Status::unimplemented("RangeStream does not support custom sort orders"));
     }
     if records::is_filtered(range) {
@@ -151,7 +158,11 @@ fn check(request: &Request, range: &RangeRequest) -> Result<(), Status> {
     Ok(())
 }
 
-impl Stream<'_> {
+impl<'a> Stream<'a> {
+    pub fn new(api: &'a Api, quota: &'a ConnectionQuota, range: &'a RangeRequest) -> Self {
+        Self { api, quota, range, cursors: Vec::new(), sent: 0, room: None }
+    }
+
     /// Reads the first chunk of each shard. As with Range, only a `serializable` one may span shards.
     async fn open(&mut self, named: NamedShard) -> Result<(), Status> {
         if let Some(shard) = named.in_cluster(&self.api.cluster)? {
@@ -169,27 +180,44 @@ impl Stream<'_> {
         {
             return opened.map_err(errors::rejected);
         }
-        let shards = self.api.cluster.shards();
-        let bytes = (shards.len() * CHUNK.response_bytes).min(LONG_READ.response_bytes);
-        self._room = Some(self.quota.scatters.take(bytes).await?);
-        for shard in shards {
+        let bytes = self.api.cluster.shards().len() * CHUNK.response_bytes;
+        self.open_all(self.quota.scatters.take(bytes.min(LONG_READ.response_bytes)).await?).await
+    }
+
+    /// Reads the first chunk of every shard.
+    pub async fn open_all(&mut self, room: Grant) -> Result<(), Status> {
+        self.room = Some(room);
+        for shard in self.api.cluster.shards() {
             self.add_cursor(shard.id, self.range.clone()).await?.map_err(errors::rejected)?;
         }
         Ok(())
     }
 
+    /// Starts over, at the same revisions.
+    pub fn rewind(&mut self) {
+        self.sent = 0;
+        for Cursor { range, chunk, .. } in &mut self.cursors {
+            range.key = self.range.key.clone();
+            *chunk = Chunk {
+                revision: chunk.revision,
+                next: Some(range.key.clone()),
+                ..Chunk::default()
+            };
+        }
+    }
+
     async fn add_cursor(&mut self, shard: ShardId, range: RangeRequest) -> Outcome<()> {
         let mut cursor = Cursor { shard, range, store: None, chunk: Chunk::default() };
         loop {
-            match cursor.advance(self.api, self.quota, self._room.is_some()).await? {
+            match cursor.advance(self.api, self.quota, self.room.is_some()).await? {
                 Err(Rejection::Deleting) => self.api.pause_for_deletion().await?,
                 read => return Ok(read.map(|()| self.cursors.push(cursor))),
             }
         }
     }
 
-    async fn next(&mut self) -> Result<Response, Status> {
-        let (is_merged, left) = (self._room.is_some(), self.left());
+    pub async fn next(&mut self) -> Result<Response, Status> {
+        let (is_merged, left) = (self.room.is_some(), self.left());
         for cursor in self.cursors.iter_mut().filter(|cursor| cursor.is_drained()) {
             cursor.range.limit = left;
             cursor.advance(self.api, self.quota, is_merged).await?.map_err(errors::rejected)?;

@@ -125,6 +125,17 @@ impl Api {
         }
     }
 
+    /// As [`keeper_server::Host::ask_all`].
+    pub fn ask_all(
+        &self,
+        shard: ShardId,
+        client: ClientId,
+        question: Question,
+    ) -> impl Future<Output = ()> + use<> {
+        let (host, question) = (self.host.clone(), encode(Asked(client.0, question)));
+        async move { host.ask_all(shard, question).await }
+    }
+
     async fn answer_remotely(
         &self,
         keeper: keeper_server::Handle,

@@ -4,11 +4,12 @@ use etcd_proto::RangeRequest;
 use etcd_proto::range_request::{SortOrder, SortTarget};
 use futures_util::{StreamExt, stream};
 use paxos::ShardId;
-use records::{Merge, Rejection, Request};
+use records::{KeysByValue, Merge, Rejection, Request};
 use tonic::Status;
 
 use crate::answer::{Answer, LONG_READ, Outcome, PART, ReadGuard, SMALL_READ, sorted_out};
 use crate::quota::ConnectionQuota;
+use crate::range_stream::{Response, Stream};
 use crate::readers::off_thread;
 use crate::remote::{Question, Size};
 use crate::{Api, errors};
@@ -26,14 +27,27 @@ impl Api {
         if records::names_a_revision(&range) {
             return Err(errors::rejected(Rejection::SpansShards));
         }
+        match self.merge_parts(range.clone(), quota).await {
+            Err(error)
+                if range.keys_only
+                    && range.sort_target() == SortTarget::Value
+                    && errors::is(&error, Rejection::ResponseTooLarge) =>
+            {
+                self.keys_by_value(range, quota).await
+            }
+            answer => answer,
+        }
+    }
+
+    async fn merge_parts(
+        &self,
+        range: RangeRequest,
+        quota: &ConnectionQuota,
+    ) -> Result<Answer, Status> {
         let mut room = Some(quota.scatters.take(LONG_READ.response_bytes).await?);
         let keys_only = range.keys_only && range.sort_target() != SortTarget::Value;
         let mut part = RangeRequest { keys_only, ..range.clone() };
-        // Given a target but no order, etcd sorts only the first keys: those of all shards together.
-        if range.sort_order() == SortOrder::None
-            && range.sort_target() != SortTarget::Key
-            && range.limit > 0
-        {
+        if sorts_only_first_keys(&range) {
             part.set_sort_target(SortTarget::Key);
             part.limit = range.limit.saturating_add(1);
         }
@@ -79,6 +93,41 @@ impl Api {
         work_on(bytes, finish).await
     }
 
+    /// For keys whose values do not fit. Each pass streams all of them from every shard.
+    async fn keys_by_value(
+        &self,
+        range: RangeRequest,
+        quota: &ConnectionQuota,
+    ) -> Result<Answer, Status> {
+        let records = RangeRequest {
+            key: range.key.clone(),
+            range_end: range.range_end.clone(),
+            limit: if sorts_only_first_keys(&range) { range.limit.saturating_add(1) } else { 0 },
+            serializable: true,
+            ..Default::default()
+        };
+        let mut stream = Stream::new(self, quota, &records);
+        stream.open_all(quota.scatters.take(LONG_READ.response_bytes).await?).await?;
+        let mut keys = KeysByValue::new(&range, LONG_READ);
+        loop {
+            let Response(chunk, last) = stream.next().await?;
+            let (count, is_done);
+            let room = stream.room.take();
+            let add = move || {
+                let (_, count) = keys.add_response(chunk)?;
+                let is_done = last.is_some() && keys.end_pass()?;
+                Ok((keys, room, count, is_done))
+            };
+            (keys, stream.room, count, is_done) = work_on(usize::MAX, add).await?;
+            if is_done {
+                let response = keys.finish((1..count).contains(&range.limit), count);
+                return Ok(Answer { shard: ShardId(0), response, room: stream.room });
+            } else if last.is_some() {
+                stream.rewind();
+            }
+        }
+    }
+
     /// As [`records::read_part`].
     async fn read_part(
         &self,
@@ -100,6 +149,13 @@ impl Api {
         };
         sorted_out(off_thread(read).await)
     }
+}
+
+/// Given a target but no order, etcd sorts only the first keys: here those of all shards together.
+fn sorts_only_first_keys(range: &RangeRequest) -> bool {
+    range.sort_order() == SortOrder::None
+        && range.sort_target() != SortTarget::Key
+        && range.limit > 0
 }
 
 /// Millions of records take seconds to merge. `work` owns their room, since it runs on even if its

@@ -278,6 +278,11 @@ impl Host {
         self.0.forwarder.ask(shard, client, question).await
     }
 
+    /// Like [`Host::ask`], of every other keeper of `shard`, for a question whose answers are not needed.
+    pub async fn ask_all(&self, shard: ShardId, question: Bytes) {
+        self.0.forwarder.ask_all(shard, question).await;
+    }
+
     /// Says how this keeper answers what others [ask](Host::ask). Only the first call counts.
     pub fn answer_with(&self, answerer: Answerer) {
         _ = self.0.forwarder.answerer.set(answerer);

@@ -3,25 +3,30 @@
 //! Its command only stores the range and counts the records. Housekeeping then deletes a piece with
 //! each batch, at a revision of its own, whoever leads. Until the last piece, every request that
 //! touches the range is told to wait. So no present state shows a part of it, and other keys go on.
+//! No past state does either: the range stays stored while its revisions are in the history, and a
+//! read at one of them is refused if it would lack what the pieces had deleted by then.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use etcd_proto::{DeleteRangeRequest, DeleteRangeResponse};
+use etcd_proto::{DeleteRangeRequest, DeleteRangeResponse, RangeRequest};
 use prost::Message;
 use serde::{Deserialize, Serialize};
 use store::{Error, Transaction, View};
 
 use crate::counts::Counter;
 use crate::response::header;
-use crate::rows::{self, Counters, KEY_BYTES_MAX, Latest, inconsistent, open_end};
+use crate::rows::{self, Counters, KEY_BYTES_MAX, Latest, inconsistent, open_end, successor};
 use crate::write::Writing;
-use crate::{Failure, Rejection, Request, Span, rejection};
+use crate::{Failure, Rejection, Request, rejection};
 
-/// Opens the command, and the keys of both rows.
+/// Opens the command, and the keys of its rows.
 pub(crate) const DELETION: u8 = b'd';
 const ROW: &[u8] = b"d";
 const ENDS: &[u8] = b"de";
+/// Followed by the revisions before and after a finished deletion.
+const FINISHED: &[u8] = b"df";
 /// For tries with request ids. So many deletions take longer than an id is kept.
 const ENDS_KEPT: usize = 1024;
 
@@ -96,7 +101,7 @@ pub(crate) fn begin(delete: &DeleteRangeRequest, tx: &mut Transaction) -> Result
 
 /// Deletes the next piece.
 pub(crate) fn advance(writing: &mut Writing) -> Result<(), Failure> {
-    let deletion = Deletion::load(writing.tx)?;
+    let deletion = Deletion::load(writing.tx, ROW)?;
     let (mut piece, mut key_bytes, mut next) = (Vec::new(), 0, None);
     for found in Latest::between(writing.tx, &deletion.next, open_end(&deletion.end)) {
         let (key, latest) = found?;
@@ -116,12 +121,59 @@ pub(crate) fn advance(writing: &mut Writing) -> Result<(), Failure> {
         None => {
             let mut ends = Ends::load(writing.tx)?;
             ends.0.push_front((deletion.revision, writing.counters.revision));
-            ends.0.truncate(ENDS_KEPT);
+            let unswept = ends.0.partition_point(|it| it.1 >= writing.counters.swept.revision);
+            ends.0.truncate(ENDS_KEPT.max(unswept));
+            if writing.counters.swept.revision < writing.counters.revision {
+                let finished = rows::encode(&Deletion { next: Bytes::new(), ..deletion });
+                writing.tx.put(&finished_key(ends.0[0]), &finished, Bytes::new());
+            }
             writing.tx.put(ENDS, &rows::encode(&ends), Bytes::new());
             writing.tx.delete(ROW);
         }
     }
     Ok(())
+}
+
+/// Refuses a range that would show a part of a finished deletion.
+pub(crate) fn check_past(
+    view: &impl View,
+    counters: &Counters,
+    range: &RangeRequest,
+) -> Result<(), Failure> {
+    let is_within = |&(before, last): &(i64, i64)| (before + 1..last).contains(&range.revision);
+    let Some((before, last)) = Ends::load(view)?.0.into_iter().find(is_within) else {
+        return Ok(());
+    };
+    let deletion = Deletion::load(view, &finished_key((before, last)))?;
+    if !deletion.touches(&range.key, &range.range_end) {
+        return Ok(());
+    }
+    // Pieces go in the order of the keys, so none had passed a record that was still there.
+    let counter = Counter::new(view, counters, range.revision);
+    let is_intact = range.key >= deletion.start
+        && counter.count(deletion.start, Some(&successor(&range.key)))? > 0;
+    if is_intact { Ok(()) } else { Err(Rejection::WithinDelete { before, last }.into()) }
+}
+
+/// Drops the ranges of the deletions that ended in these revisions, which the sweep has reached.
+pub(crate) fn forget(tx: &mut Transaction, swept: RangeInclusive<i64>) -> Result<(), Error> {
+    for ends in Ends::load(tx)?.0.into_iter().filter(|it| swept.contains(&it.1)) {
+        tx.delete(&finished_key(ends));
+    }
+    Ok(())
+}
+
+/// Leaves out the keys that a deletion under way is yet to reach.
+pub(crate) fn hide_doomed(view: &impl View, keys: &mut Vec<Bytes>) -> Result<(), Error> {
+    if Counters::load(view)?.is_deleting {
+        let deletion = Deletion::load(view, ROW)?;
+        keys.retain(|key| !deletion.touches(key, &[]));
+    }
+    Ok(())
+}
+
+fn finished_key((before, last): (i64, i64)) -> Vec<u8> {
+    [FINISHED, &before.to_be_bytes(), &last.to_be_bytes()].concat()
 }
 
 impl Ends {
@@ -131,20 +183,21 @@ impl Ends {
 }
 
 impl Deletion {
-    fn load(view: &impl View) -> Result<Self, Error> {
-        rows::decode(&view.get(ROW)?.ok_or_else(inconsistent)?)
+    fn load(view: &impl View, key: &[u8]) -> Result<Self, Error> {
+        rows::decode(&view.get(key)?.ok_or_else(inconsistent)?)
     }
 
     fn save(&self, tx: &mut Transaction) {
         tx.put(ROW, &rows::encode(self), Bytes::new());
     }
 
-    fn touches(&self, span: &Span) -> bool {
-        let reaches_start = match span.end {
-            [] => *span.key >= self.start,
+    /// `end` is as in a request.
+    fn touches(&self, key: &[u8], end: &[u8]) -> bool {
+        let reaches_start = match end {
+            [] => key >= &self.start[..],
             end => open_end(end).is_none_or(|end| end > &self.start[..]),
         };
-        reaches_start && open_end(&self.end).is_none_or(|end| &span.key[..] < end)
+        reaches_start && open_end(&self.end).is_none_or(|end| key < end)
     }
 }
 
@@ -155,10 +208,10 @@ impl Request {
         counters: &Counters,
     ) -> Result<(), Failure> {
         if counters.is_deleting {
-            let deletion = Deletion::load(view)?;
+            let deletion = Deletion::load(view, ROW)?;
             let is_past =
                 matches!(self, Self::Range(it) if (1..=deletion.revision).contains(&it.revision));
-            if !is_past && self.spans().iter().any(|span| deletion.touches(span)) {
+            if !is_past && self.spans().iter().any(|span| deletion.touches(span.key, span.end)) {
                 return Err(Rejection::Deleting.into());
             }
         }

@@ -1,12 +1,11 @@
 //! A [`Merge`] makes one response of those that several shards gave to the same range.
 
 use bytes::Bytes;
-use etcd_proto::{KeyValue, RangeRequest};
+use etcd_proto::RangeRequest;
 
 use crate::Rejection;
 use crate::choice::{Choice, limit};
 use crate::response::{self, KVS, key_value};
-use crate::rows::{Facts, Record, Stamp};
 
 pub struct Merge {
     keys_only: bool,
@@ -29,11 +28,8 @@ impl Merge {
     pub fn add(&mut self, response: Bytes) -> Result<(), Rejection> {
         let (mut records, mut last_key) = (0, Bytes::new());
         let (more, count) = response::visit_range(response, |it| {
-            let KeyValue { key, create_revision, mod_revision, version, value, lease, .. } = it;
-            let facts = Facts { create_revision, version, value_bytes: value.len() as u32, lease };
-            let stamp = Stamp { revision: mod_revision, change: 0 };
-            (records, last_key) = (records + 1, key);
-            self.choice.add(&last_key, Record { stamp, facts }, &value)
+            (records, last_key) = (records + 1, it.key.clone());
+            self.choice.add(&it.key, response::record_of(&it), &it.value)
         })?;
         if more && records < self.limit {
             self.cut_at.push(Bytes::copy_from_slice(&last_key));

@@ -11,7 +11,7 @@ use crate::choice::{Choice, limit, needs_values};
 use crate::counts::Counter;
 use crate::response::{self, KVS, PREV_KVS, header, key_value, record_bytes};
 use crate::rows::{Counters, Latest, Record, open_end, successor};
-use crate::{Failure, Rejection};
+use crate::{Failure, KeysByValue, Rejection, deletion};
 
 /// Each takes some 300 bytes while its value is read.
 const RECORDS_READ_AT_ONCE: usize = 64 << 10;
@@ -75,39 +75,15 @@ impl<V: View> Reading<'_, V> {
         self.encode(request, &found, bytes, chosen)
     }
 
-    /// The keys may fit where their values do not. Each pass over the range then finds the next
-    /// keys whose values do.
     fn keys_by_value(&mut self, request: &RangeRequest) -> Result<Bytes, Failure> {
-        let (mut encoded, mut returned) = (self.open(0), 0);
-        let mut last: Option<(Vec<u8>, Vec<u8>)> = None;
+        let mut keys = KeysByValue::after(self.open(0), request, self.sort_bytes, *self.budget);
         loop {
-            let mut choice = Choice::new(request, false, self.sort_bytes).cutting();
-            let mut left = *self.budget;
-            let found = self.consider(request, |key, record, value| {
-                if last.as_ref().is_some_and(|(last_key, last_value)| {
-                    choice.directed(value.cmp(last_value), key, last_key).is_le()
-                }) {
-                    return Ok(());
-                }
-                // Keys that cannot fit are refused in the first pass.
-                if limit(request) == usize::MAX {
-                    left.respond(record_bytes(key, &record, false))?;
-                }
-                choice.add(key, record, value)
-            })?;
-            let wanted = if request.count_only { 0 } else { found.admitted.min(limit(request)) };
-            let mut newest = None;
-            for (key, record, value) in choice.finish()?.1.take(wanted - returned) {
-                self.budget.respond(record_bytes(&key, &record, false))?;
-                response::append(&mut encoded, KVS, &key_value(key.clone(), &record, Bytes::new()));
-                returned += 1;
-                newest = Some((key, value));
-            }
-            // Copies, since these are slices of all that the pass chose.
-            last = newest.map(|(key, value)| (key.to_vec(), value.to_vec()));
-            if returned == wanted {
-                // Its room is judged by its length.
-                return Ok(Bytes::copy_from_slice(&found.close(encoded, request, returned)));
+            let found =
+                self.consider(request, |key, record, value| keys.add(key, record, value))?;
+            if keys.end_pass()? {
+                *self.budget = keys.budget;
+                let more = found.has_more(request, keys.returned);
+                return Ok(keys.finish(more, found.count));
             }
         }
     }
@@ -206,9 +182,13 @@ impl<V: View> Reading<'_, V> {
     }
 
     /// The revision that `request` reads.
-    pub fn revision_of(&self, request: &RangeRequest) -> Result<i64, Rejection> {
+    pub fn revision_of(&self, request: &RangeRequest) -> Result<i64, Failure> {
         let revision = if request.revision > 0 { request.revision } else { self.counters.revision };
-        self.check_revision(revision).map(|()| revision)
+        self.check_revision(revision)?;
+        if revision < self.counters.revision {
+            deletion::check_past(self.view, &self.counters, request)?;
+        }
+        Ok(revision)
     }
 
     pub fn check_revision(&self, revision: i64) -> Result<(), Rejection> {
@@ -269,7 +249,11 @@ impl<V: View> Reading<'_, V> {
 
 impl Found {
     fn close(&self, encoded: Vec<u8>, request: &RangeRequest, returned: usize) -> Bytes {
-        response::close_range(encoded, !request.count_only && self.admitted > returned, self.count)
+        response::close_range(encoded, self.has_more(request, returned), self.count)
+    }
+
+    fn has_more(&self, request: &RangeRequest, returned: usize) -> bool {
+        !request.count_only && self.admitted > returned
     }
 }
 

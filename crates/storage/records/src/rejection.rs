@@ -43,8 +43,8 @@ pub enum Rejection {
     Malformed,
     #[error(
         "blindlog: the request spans shards, or partitions that could be in different ones; keep it \
-         within one partition, or make a range `serializable` and free of revisions, to read each \
-         shard in turn"
+         within one partition, or make a range `serializable` (etcdctl: --consistency=s) and free of \
+         revisions, to read each shard in turn, or name one shard in the metadata `blindlog-shard`"
     )]
     SpansShards,
     #[error("blindlog: each shard has revisions of its own, and compacts its history by itself")]
@@ -96,6 +96,11 @@ pub enum Rejection {
     /// The shard needs [a copy](crate::leases) of this lease first.
     #[error("etcdserver: requested lease not found")]
     LeaseNotCopied(i64),
+    #[error(
+        "blindlog: that revision lies within a large delete of this range; read at {before} or \
+         earlier, or at {last} or later"
+    )]
+    WithinDelete { before: i64, last: i64 },
 }
 
 impl Rejection {

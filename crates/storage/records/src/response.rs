@@ -8,7 +8,7 @@ use prost::{Message, length_delimiter_len};
 use store::Payload;
 
 use crate::Rejection;
-use crate::rows::Record;
+use crate::rows::{Facts, Record, Stamp};
 
 /// How protobuf opens field 1 of any response, 2 of a range's, 3 of a delete's and 11 of a watch's.
 const HEADER: u8 = 1 << 3 | 2;
@@ -114,6 +114,13 @@ pub fn append_record(
 pub fn close_range(mut response: Vec<u8>, more: bool, count: i64) -> Bytes {
     RangeResponse { more, count, ..Default::default() }.encode_raw(&mut response);
     response.into()
+}
+
+/// As much of a record as a response tells.
+pub fn record_of(kv: &KeyValue) -> Record {
+    let KeyValue { create_revision, mod_revision, version, lease, .. } = *kv;
+    let facts = Facts { create_revision, version, value_bytes: kv.value.len() as u32, lease };
+    Record { stamp: Stamp { revision: mod_revision, change: 0 }, facts }
 }
 
 /// Visits the records in a range's response, and returns its `more` and `count`.

@@ -9,6 +9,7 @@ use config::Tuning;
 use store::{Error, Footprint, Transaction};
 
 use crate::counts::Counts;
+use crate::deletion;
 use crate::erasure::Queue;
 use crate::rows::{Counters, Latest, Stamp, Version};
 use crate::upcoming::Upcoming;
@@ -100,6 +101,7 @@ pub fn sweep(
     upcoming: &Upcoming,
 ) -> Result<(), Error> {
     let mut counters = Counters::load(tx)?;
+    let swept_before = counters.swept.revision;
     let bytes_max = if tx.drops_history() { 0 } else { retention.bytes };
     let expiry = Duration::from_secs(date_seconds).saturating_sub(retention.age).as_secs();
     // Watchers read the log, so every version must get there before it is deleted.
@@ -152,6 +154,7 @@ pub fn sweep(
     for (stamp, footprint, version) in &passed {
         delete_obsolete(tx, *stamp, *footprint, version)?;
     }
+    deletion::forget(tx, swept_before + 1..=counters.swept.revision)?;
     counters.save(tx);
     Ok(())
 }

@@ -39,10 +39,12 @@ pub struct Source {
     min_mod_revision: i64,
 }
 
-/// Whether it failed because a revision that it needed has been compacted.
+/// Whether it failed because a revision that it needed has been compacted, or lies within a large
+/// delete. A later one may be read.
 pub fn is_compacted(error: &anyhow::Error) -> bool {
-    let compacted = Rejection::Compacted.to_string();
-    error.downcast_ref::<Failed>().is_some_and(|it| it.status.message() == compacted)
+    let future = Rejection::FutureRevision.to_string();
+    has_code(error, Code::OutOfRange)
+        && error.downcast_ref::<Failed>().is_some_and(|it| it.status.message() != future)
 }
 
 impl Source {

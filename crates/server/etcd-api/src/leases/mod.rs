@@ -3,6 +3,8 @@
 mod copies;
 mod renewals;
 
+use std::time::UNIX_EPOCH;
+
 use bytes::Bytes;
 use etcd_proto::{LeaseGrantRequest, LeaseGrantResponse, LeaseRevokeRequest, LeaseRevokeResponse};
 use etcd_proto::{LeaseLeasesResponse, LeaseStatus, ResponseHeader};
@@ -24,6 +26,8 @@ use crate::rights::Need;
 use crate::{Api, errors};
 
 const AUDITED_AT_ONCE: usize = 1024;
+/// The other 52 hold the microseconds up to the year 2112.
+const ID_RANDOM_BITS: u32 = 11;
 
 #[derive(Clone, Copy, Debug)]
 pub enum LeaseMethod {
@@ -49,10 +53,15 @@ impl Connection {
     }
 
     pub async fn grant(&self, request: LeaseGrantRequest) -> Result<LeaseGrantResponse, Status> {
-        let id = if request.id == 0 { rand::random_range(1..=i64::MAX) } else { request.id };
         let name = self.caller.proof.cert.bearer.name();
-        let grant = |_| Call::Grant { id, ttl: request.ttl, owner: name.to_owned() };
-        let reply = self.at_home(Need::Lease, grant).await?;
+        let (id, reply) = loop {
+            let id = if request.id == 0 { new_id() } else { request.id };
+            let grant = |_| Call::Grant { id, ttl: request.ttl, owner: name.to_owned() };
+            match self.at_home(Need::Lease, grant).await {
+                Err(error) if request.id == 0 && errors::is(&error, Rejection::LeaseExists) => {}
+                reply => break (id, reply?),
+            }
+        };
         let ttl = reply.leases.first().ok_or_else(errors::unknown_outcome)?.ttl;
         Ok(LeaseGrantResponse { header: header(&reply), id, ttl })
     }
@@ -166,6 +175,12 @@ impl Api {
         }
         Ok(None)
     }
+}
+
+/// Like etcd's, ids rise with time, so leases that end together are listed in the order of their grants.
+fn new_id() -> i64 {
+    let micros = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64;
+    ((micros << ID_RANDOM_BITS) | rand::random_range(1..1 << ID_RANDOM_BITS)) & i64::MAX
 }
 
 fn header(reply: &Reply) -> Option<ResponseHeader> {

@@ -60,7 +60,8 @@ use watcher::{OUTAGE, RETRY_PAUSE, Start, Watcher};
 /// The id in the answer to a request that made no watch.
 const NO_WATCH: i64 = -1;
 const SPANS_SHARDS: &str = "blindlog: the watch spans shards, whose changes are in no common order; \
-                            watch each partition by itself";
+                            watch each partition by itself, or each shard with the metadata \
+                            `blindlog-shard`";
 const SHARD_IS_STUCK: &str = "etcdserver: no leader";
 const GIVEN_UP: &str =
     "blindlog: a Python client asked for a watch before its last one was created";
@@ -471,6 +472,9 @@ impl Watches {
     /// The texts are etcd's, where it has one.
     fn admit(&self, watch: &WatchCreateRequest) -> Result<(ShardId, Grant), &'static str> {
         let Connection { api, quota, .. } = &*self.call.connection;
+        if watch.start_revision < 0 {
+            return Err("etcdserver: mvcc: required revision has been compacted");
+        }
         if !matches!(watch.range_end[..], [] | [0]) && watch.key >= watch.range_end {
             return Err("mvcc: watcher range is empty");
         }

@@ -4,7 +4,7 @@
 
 use std::future::ready;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use etcd_proto::{WatchCreateRequest, WatchResponse};
@@ -21,7 +21,7 @@ use store::{ClientId, Meter, Metered};
 use tokio::time::{sleep, timeout};
 use tonic::Status;
 
-use super::tail::{Lull, Tail};
+use super::tail::{LINGER, Lull, Tail};
 use super::{SPANS_SHARDS, cancelled};
 use crate::answer::{LONG_READ, LONG_REMOTE_READ, Outcome, SHORT_READ, SMALL_READ};
 use crate::answer::{ReadGuard, is_cold, is_over_budget, sorted_out};
@@ -41,8 +41,15 @@ const QUESTION_BYTES: usize = 128;
 const SMALL_PAGE_BYTES: usize = 32 << 10;
 pub const SMALL_PAGE: Budget = Budget { response_bytes: 128 << 10, ..SHORT_READ };
 
-/// One for each shard, while anyone watches it here.
-pub struct Tails(Vec<Mutex<Option<Arc<Tail>>>>);
+pub struct Tails(Vec<ShardTails>);
+
+#[derive(Default)]
+struct ShardTails {
+    /// While anyone watches the shard here.
+    here: Mutex<Option<Arc<Tail>>>,
+    /// When this keeper last had the shard's members keep theirs running.
+    renewed_elsewhere_at: Mutex<Option<Instant>>,
+}
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Ask {
@@ -100,7 +107,7 @@ impl PageSize {
 
 impl Tails {
     pub fn new(shards: usize) -> Self {
-        Self((0..shards).map(|_| Mutex::default()).collect())
+        Self((0..shards).map(|_| ShardTails::default()).collect())
     }
 }
 
@@ -249,8 +256,21 @@ impl<'a> Source<'a> {
     }
 
     async fn ask(self, ask: Ask, watch: &WatchCreateRequest) -> Outcome<Bytes> {
+        self.renew_tails();
         let (shard, watch) = (self.shard, watch.encode_to_vec().into());
         self.api.ask(shard, self.client, Question::Watch { shard, ask, watch }).await
+    }
+
+    /// Keeps a tail running at every member. The next leader then has the last changes in its own,
+    /// even if they have left the history.
+    fn renew_tails(self) {
+        let Self { api, shard, client } = self;
+        let mut renewed_at = api.tails.0[usize::from(shard.0)].renewed_elsewhere_at.lock();
+        if renewed_at.is_none_or(|at| at.elapsed() >= POLL) {
+            *renewed_at = Some(Instant::now());
+            let begin = Question::Watch { shard, ask: Ask::Begin, watch: Bytes::new() };
+            tokio::spawn(timeout(LINGER, api.ask_all(shard, client, begin)));
+        }
     }
 }
 
@@ -358,7 +378,7 @@ impl Local<'_> {
     }
 
     fn place(&self) -> &Mutex<Option<Arc<Tail>>> {
-        &self.api.tails.0[usize::from(self.shard.0)]
+        &self.api.tails.0[usize::from(self.shard.0)].here
     }
 
     async fn read<T: Send + 'static>(

@@ -27,7 +27,7 @@ const CONFIRM_INTERVAL: Duration = Duration::from_secs(1);
 /// Long enough for an election.
 const CONFIRM_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a tail goes on after its last use.
-const LINGER: Duration = Duration::from_secs(10);
+pub const LINGER: Duration = Duration::from_secs(10);
 /// It reads the log no more often than this. Each turn wakes threads, and the watches that it wakes
 /// ask for a read index, which takes four times as long across the WAN.
 const TURN_INTERVAL: Duration = Duration::from_millis(5);

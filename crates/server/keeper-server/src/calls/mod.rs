@@ -72,6 +72,19 @@ impl Forwarder {
         self.call(shard, Kind::Question, client, question).await
     }
 
+    /// Puts `question` to every keeper in reach that offers `shard`, and drops their answers.
+    pub async fn ask_all(&self, shard: ShardId, question: Bytes) {
+        let bytes_max = self.identity.view().latest().tuning.queue_bytes;
+        let ask = async |remote: Arc<Remote>| {
+            if remote.questions.state.lock().standings.contains_key(&shard) {
+                let (client, body) = (ClientId::default(), question.clone());
+                remote.questions.call(Kind::Question, shard, client, body, bytes_max).await;
+            }
+        };
+        let asked = FuturesUnordered::from_iter(self.remotes.read().values().cloned().map(ask));
+        asked.count().await;
+    }
+
     pub async fn confirm(&self, shard: ShardId) -> Result<(), Refusal> {
         self.call(shard, Kind::Confirm, ClientId::default(), Bytes::new()).await.map(drop)
     }

@@ -143,6 +143,7 @@ impl Leasing<'_> {
             Call::Inspect { id, with_keys } => {
                 if with_keys {
                     keys = rows::keys_of(self.tx, id)?;
+                    crate::deletion::hide_doomed(self.tx, &mut keys)?;
                 }
                 Vec::from_iter(Lease::load(self.tx, id)?)
             }

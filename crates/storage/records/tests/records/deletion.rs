@@ -38,6 +38,21 @@ fn no_part_of_a_large_delete_shows_and_any_leader_finishes_it() {
     let answer =
         DeleteRangeResponse::decode(rig.execute(vec![finish.into()]).remove(0).unwrap()).unwrap();
     assert_eq!((answer.deleted, answer.header.unwrap().revision), (700, rig.revision() - 1));
+
+    let last = answer.header.unwrap().revision;
+    let count_at = |revision| {
+        let all = Request::Range(RangeRequest { count_only: true, revision, ..everything() });
+        rig.read(&all, UNLIMITED).map(|it| RangeResponse::decode(it).unwrap().count)
+    };
+    assert_eq!([before, last].map(count_at), [Ok(702), Ok(2)]);
+    let refusal = Rejection::WithinDelete { before, last };
+    for revision in before + 1..last {
+        assert_eq!(count_at(revision), Err(refusal));
+    }
+    assert_eq!(rig.value_at(&key(0), last - 1), Err(refusal));
+    assert_eq!(rig.value_at(&key(699), last - 1), Ok(Some(bytes(1))));
+    assert_eq!(rig.value_at("m", last - 1), Ok(Some(bytes(2))));
+
     rig.write_all([delete("a", "z"), compact(rig.revision() + 1)]);
     rig.settle();
     assert_eq!(rig.rows(), 2);

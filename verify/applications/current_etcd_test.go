@@ -1,0 +1,33 @@
+// What etcd 3.7's own tests expect, where the etcd that ./compat compares with cannot tell.
+
+package applications
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"blindlog/verify/cluster"
+)
+
+func TestLeasesAreListedInOrderAndNoWatchStartsBelowZero(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	client := connect(t, c, c.Keepers()...)
+	var granted []clientv3.LeaseStatus
+	for range 8 {
+		lease, err := client.Grant(bounded(t), 600)
+		must(t, err)
+		granted = append(granted, clientv3.LeaseStatus{ID: lease.ID})
+	}
+	listed, err := client.Leases(bounded(t))
+	if must(t, err); !slices.Equal(listed.Leases, granted) {
+		t.Errorf("%v were granted, and %v listed", granted, listed.Leases)
+	}
+	if told := <-client.Watch(bounded(t), "key", clientv3.WithRev(-1)); !errors.Is(told.Err(), rpctypes.ErrCompacted) {
+		t.Error("a watch from revision -1 was told:", told.Err())
+	}
+}

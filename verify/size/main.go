@@ -28,6 +28,10 @@ import (
 // Each revision of the load inserts this many records, at random places.
 const perRevision = 128
 
+const quickPage = 100 * time.Millisecond
+
+var errWrongCount = errors.New("wrong count")
+
 var (
 	records = flag.Int("records", 1_000_000, "how many to load")
 	pass    = flag.Bool("pass", true, "also time a pass over the headers")
@@ -65,7 +69,7 @@ func run(c *cluster.Cluster) error {
 	}
 	defer client.Close()
 	t := &trial{cluster: c, client: client, loaded: 1 + int64(*records/perRevision)}
-	for _, step := range []func() error{t.load, t.pagesBesideWrites, t.deletes, t.passOverHeaders, t.restart} {
+	for _, step := range []func() error{t.load, t.pagesBesideWrites, t.deletes, t.passOverHeaders, t.restart, t.rebuild} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -103,8 +107,12 @@ func (t *trial) load() error {
 
 // page asks for ten records of all, or of those from a random key on.
 func (t *trial) page(from string, revision int64, options ...v3.OpOption) error {
+	return t.pageWithin(context.Background(), from, revision, options...)
+}
+
+func (t *trial) pageWithin(ctx context.Context, from string, revision int64, options ...v3.OpOption) error {
 	options = append([]v3.OpOption{v3.WithRange("patient0"), v3.WithLimit(10), v3.WithRev(revision)}, options...)
-	page, err := t.client.Get(context.Background(), from, options...)
+	page, err := t.client.Get(ctx, from, options...)
 	if err != nil {
 		return err
 	}
@@ -116,7 +124,7 @@ func (t *trial) page(from string, revision int64, options ...v3.OpOption) error 
 		want -= 1 + t.deleted
 	}
 	if page.Count > want || from == "patient/" && page.Count != want {
-		return fmt.Errorf("revision %d has %d records, and the count from %s is %d", revision, want, from, page.Count)
+		return fmt.Errorf("%w: revision %d has %d records, and the count from %s is %d", errWrongCount, revision, want, from, page.Count)
 	}
 	return nil
 }
@@ -167,6 +175,46 @@ func (t *trial) restart() error {
 	}
 	fmt.Printf("all keepers killed, and in service after %.1f s\n", time.Since(began).Seconds())
 	return sample("the first page", func() error { return t.page("patient/", 0) })
+}
+
+// rebuild empties every keeper. Each then has to count the records again, and scans them for a page meanwhile.
+func (t *trial) rebuild() error {
+	keepers := t.cluster.Keepers()
+	keepers.Kill()
+	if err := keepers.Wipe(); err != nil {
+		return err
+	}
+	began := time.Now()
+	if err := keepers.Start(); err != nil {
+		return err
+	}
+	var group errgroup.Group
+	for _, keeper := range keepers {
+		group.Go(func() error { return t.awaitQuickPages(keeper, began) })
+	}
+	return group.Wait()
+}
+
+func (t trial) awaitQuickPages(keeper *cluster.Node, began time.Time) (err error) {
+	if t.client, err = t.cluster.Client(keeper); err != nil {
+		return err
+	}
+	defer t.client.Close()
+	await := func(read func(context.Context) error) (float64, error) {
+		for ; time.Since(began) < time.Hour; time.Sleep(quickPage) {
+			ctx, cancel := context.WithTimeout(context.Background(), quickPage)
+			err := read(ctx)
+			cancel()
+			if err == nil || errors.Is(err, errWrongCount) {
+				return time.Since(began).Seconds(), err
+			}
+		}
+		return 0, fmt.Errorf("%s gave no quick answer", keeper)
+	}
+	record, recordErr := await(func(ctx context.Context) error { _, err := t.client.Get(ctx, key(1)); return err })
+	page, pageErr := await(func(ctx context.Context) error { return t.pageWithin(ctx, "patient/", 0) })
+	fmt.Printf("all keepers emptied: %s gave a record after %.1f s, and a quick page after %.1f\n", keeper.Name, record, page)
+	return errors.Join(recordErr, pageErr)
 }
 
 // liveBytes is the leader's figure.

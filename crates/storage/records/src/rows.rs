@@ -24,7 +24,7 @@ use bytes::{Buf, Bytes};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use store::{Error, Footprint, Head, Payload, Row, Transaction, View};
+use store::{Error, Footprint, Head, Payload, Row, Snapshot, Transaction, View};
 
 use crate::{Failure, Rejection, erasure};
 
@@ -304,13 +304,23 @@ impl Latest {
         from: &[u8],
         to: Option<&[u8]>,
     ) -> impl Iterator<Item = Result<(Bytes, Self), Error>> + use<'a, V> {
-        let (start, end) =
-            (latest_key(from), to.map_or(Buffer::from_slice(&[LATEST + 1]), latest_key));
+        let (start, end) = latest_range(from, to);
         let rows = (start < end).then(|| view.scan(&start, Some(&end)));
         rows.into_iter().flatten().map(|found| {
             let (row_key, row) = found?;
             Ok((row_key.slice(1..), Self::decode(&row_key, &row)?))
         })
+    }
+
+    /// [`Snapshot::part_ends`], in the keys of records.
+    pub fn part_ends(
+        snapshot: &Snapshot,
+        from: &[u8],
+        to: Option<&[u8]>,
+        count: usize,
+    ) -> Vec<Bytes> {
+        let (start, end) = latest_range(from, to);
+        snapshot.part_ends(&start, Some(&end), count).iter().map(|it| it.slice(1..)).collect()
     }
 
     /// The revision of the key's first change after `revision`. Every version after that must
@@ -507,6 +517,10 @@ pub fn successor(key: &[u8]) -> Bytes {
 }
 
 /// A bound longer than any key is cut short, which leaves it between the same two keys.
+fn latest_range(from: &[u8], to: Option<&[u8]>) -> (Buffer, Buffer) {
+    (latest_key(from), to.map_or(Buffer::from_slice(&[LATEST + 1]), latest_key))
+}
+
 fn latest_key(key: &[u8]) -> Buffer {
     let mut row_key = Buffer::from_slice(&[LATEST]);
     row_key.extend_from_slice(&key[..key.len().min(KEY_BYTES_MAX + 1)]);

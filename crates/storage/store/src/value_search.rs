@@ -7,7 +7,7 @@ use bytes::Bytes;
 use dealing::ValueRef;
 use paxos::Address;
 
-use crate::{Reader, Result, View};
+use crate::{Reader, Result};
 
 /// One search is for this part of the live values, so that however many those are, all take this many.
 /// It needs 72 bytes for each, which is 1.1 GB among 250 million.
@@ -46,21 +46,16 @@ impl ValueSearch {
         let (Some(&first), Some(&last)) = (self.addresses.first(), self.addresses.last()) else {
             return Ok(Some(FoundValues { values: Vec::new(), end: self.from }));
         };
-        let (mut rows, mut wanted) = (snapshot.scan(&self.next_key, None), Vec::new());
-        let mut positions = Vec::new();
-        for found in rows.by_ref().take(snapshot.shared.options.census_step_rows) {
-            let (_, row) = found?;
+        let (wanted, next_key) = snapshot.scan_step(&self.next_key, |_, row| {
             let address = row.address().filter(|it| (first..=last).contains(it));
-            if let Some(position) = address.and_then(|it| self.addresses.binary_search(&it).ok()) {
-                wanted.push(row);
-                positions.push(position);
-            }
-        }
+            Ok(address.and_then(|it| self.addresses.binary_search(&it).ok()).map(|at| (at, row)))
+        })?;
+        let (positions, wanted): (Vec<_>, Vec<_>) = wanted.into_iter().flatten().unzip();
         for (position, value) in positions.into_iter().zip(snapshot.value_refs(&wanted)?) {
             self.found_count += usize::from(self.found[position].replace(value).is_none());
         }
-        match rows.next().transpose()?.filter(|_| self.found_count < self.addresses.len()) {
-            Some((key, _)) => self.next_key = key,
+        match next_key.filter(|_| self.found_count < self.addresses.len()) {
+            Some(key) => self.next_key = key,
             None => {
                 let values = std::mem::take(&mut self.found).into_iter().flatten().collect();
                 return Ok(Some(FoundValues { values, end: last.next() }));

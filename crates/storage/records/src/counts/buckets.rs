@@ -169,8 +169,8 @@ impl Buckets {
         !(self.due.is_empty() && self.stale.is_empty())
     }
 
-    pub fn first_due(&self) -> Option<Bytes> {
-        self.due.first().cloned()
+    pub fn due(&self) -> impl Iterator<Item = &Bytes> {
+        self.due.iter()
     }
 
     /// The fence of the bucket that holds `key`, that bucket, and the next fence.
@@ -181,32 +181,35 @@ impl Buckets {
     }
 
     /// Of the buckets that may hold a key of the range.
-    pub fn fences_over(&self, from: &[u8], to: Option<&[u8]>) -> Vec<Bytes> {
+    pub fn fences_over(&self, from: &[u8], to: Option<&[u8]>) -> impl Iterator<Item = Bytes> {
         let fences = self.by_fence.range(self.holding(from).0.clone()..).map(|(fence, _)| fence);
-        fences.take_while(|fence| to.is_none_or(|to| ***fence < *to)).cloned().collect()
+        fences.take_while(move |fence| to.is_none_or(|to| ***fence < *to)).cloned()
     }
 
-    /// Puts `counted` in place of the bucket at `fence`, or of its keys below `cut`. Returns false if
-    /// the bucket had a count at `revision` that `counted` contradicts.
+    /// Puts the `counted` buckets in place of the one at their first fence, or of its keys below `cut`.
+    /// Returns false if that had a count at `revision` which they contradict.
     pub fn replace(
         &mut self,
-        fence: Bytes,
+        counted: Vec<(Bytes, Bucket)>,
         cut: Option<Bytes>,
-        counted: Bucket,
         revision: i64,
     ) -> bool {
-        let old = self.remove(&fence);
-        let agrees = cut.is_some()
-            || old.count_at(revision).zip(counted.count_at(revision)).is_none_or(|(a, b)| a == b);
+        let (old, parts) = (self.remove(&counted[0].0), || counted.iter().map(|(_, it)| it));
+        let count: Option<i64> = parts().map(|it| it.count_at(revision)).sum();
+        let agrees = cut.is_some() || old.count_at(revision).zip(count).is_none_or(|(a, b)| a == b);
         if let Some(cut) = cut {
-            let timeline = old.timeline.as_ref().zip(counted.timeline.as_ref());
-            if timeline.is_some_and(|(old, counted)| old.since() > counted.since()) {
-                self.due.insert(cut.clone());
-            }
-            let timeline = timeline.map(|(old, counted)| old.plus(-1, counted));
-            self.insert(cut, Bucket { rows: old.rows.saturating_sub(counted.rows), timeline });
+            let timelines = || parts().map(|it| it.timeline.as_ref().expect("it was counted"));
+            let timeline = old.timeline.map(|old| {
+                if timelines().any(|counted| old.since() > counted.since()) {
+                    self.due.insert(cut.clone());
+                }
+                let none = Timeline::new(old.since(), 0, []);
+                old.plus(-1, &timelines().fold(none, |sum, it| sum.plus(1, it)))
+            });
+            let rows = old.rows.saturating_sub(parts().map(|it| it.rows).sum());
+            self.insert(cut, Bucket { rows, timeline });
         }
-        self.insert(fence, counted);
+        counted.into_iter().for_each(|(fence, bucket)| self.insert(fence, bucket));
         agrees
     }
 

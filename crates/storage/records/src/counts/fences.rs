@@ -6,8 +6,8 @@
 use bytes::Bytes;
 use store::{Error, Reader, View};
 
+use super::Counts;
 use super::buckets::Change;
-use super::{Counts, Recounting};
 use crate::rows::{Counters, Latest, successor};
 
 impl Counts {
@@ -21,8 +21,7 @@ impl Counts {
         let Some((from, earlier)) = state.buckets.before(&fence) else { return Ok(()) };
         let (_, later, to) = state.buckets.around(&fence);
         let has_rows = [earlier, later].map(|it| it.rows > 0 && it.timeline.is_some());
-        state.recounting =
-            Some(Recounting { from: from.clone(), to: to.clone(), changes: Vec::new() });
+        state.watch(&from, &to);
         drop(state);
 
         let snapshot = store.followed_snapshot();
@@ -30,7 +29,7 @@ impl Counts {
         let place = new_place(&snapshot, (&from, &fence, to.as_deref()), has_rows)?;
 
         let state = &mut *self.state.lock();
-        let changes = state.recounting.take().expect("it was begun").changes;
+        let changes = state.recounting.remove(&from).expect("it was begun").changes;
         // No row lay between the two places, so neither bucket gains or loses one, unless one has come since.
         let is_crossed = |place: &Bytes| {
             let gap = place.min(&fence)..place.max(&fence);
@@ -42,9 +41,7 @@ impl Counts {
             Some(place) => state.buckets.move_fence(&fence, place, compacted),
             None => state.buckets.remove_fence(&fence),
         }
-        for (key, _) in changes.iter().filter(|(_, it)| matches!(it, Change::RowGone)) {
-            state.buckets.note_gone(key);
-        }
+        state.note_gone_fences(&changes);
         Ok(())
     }
 }

@@ -13,18 +13,20 @@ mod recount;
 mod timeline;
 
 use std::any::Any;
+use std::collections::BTreeMap;
+use std::ops::Bound::{Included, Unbounded};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use store::{Derived, Error, Head, KEY_WORK, Options, Reader, Snapshot, View};
+use store::{Derived, Error, Head, KEY_WORK, Options, PARTS_PER_STEP, Reader, Snapshot, View};
 
 use crate::erasure::{News, Queue, prefix_end};
 use crate::rows::{Counters, Effect, Stamp, Write, open_end};
 use buckets::{Buckets, Change, Saved};
 pub use counter::Counter;
 use inserts::InsertRuns;
-use recount::{Recount, recount};
+use recount::{Due, Recount, recount};
 
 /// Opens what is saved. Anything else is ignored, and counted again.
 const FORMAT: u8 = 1;
@@ -46,8 +48,8 @@ struct State {
     inserts: InsertRuns,
     /// The buckets from this fence on have not been counted since the start.
     unchecked_from: Option<Bytes>,
-    /// The keys whose rows the maintainer is reading.
-    recounting: Option<Recounting>,
+    /// The ranges whose rows the maintainer is reading, by their starts.
+    recounting: BTreeMap<Bytes, Recounting>,
     /// The next bucket to forget what has been compacted.
     forget_from: Bytes,
     /// Whether the maintainer last found a load under way. Nothing is counted until that ends.
@@ -56,7 +58,6 @@ struct State {
 }
 
 struct Recounting {
-    from: Bytes,
     to: Option<Bytes>,
     /// Since it began.
     changes: Vec<(Bytes, Change)>,
@@ -70,7 +71,7 @@ pub fn derive(options: &Options, saved: &[u8]) -> Arc<dyn Derived> {
         buckets: Buckets::new(options.counted_rows_max, &buckets),
         inserts: InsertRuns::new(options.counted_rows_max / INSERT_RUN_DIVISOR, inserts),
         unchecked_from: revision.map(|_| Bytes::new()),
-        recounting: None,
+        recounting: BTreeMap::new(),
         forget_from: Bytes::new(),
         awaits_load: false,
         erasures: Queue::default(),
@@ -110,29 +111,26 @@ impl Counts {
         revision.filter(|_| !erasures.is_busy() || is_known())
     }
 
-    /// Counts one bucket or its first part, if any is due. Returns the work that it took.
+    /// Counts some buckets or their first parts, if any is due. Returns the work that it took.
     fn recount_next(&self, store: &Reader) -> Result<Option<u64>, Error> {
-        let mut state = self.state.lock();
-        let Some(key) = state.buckets.first_due().or(state.unchecked_from.clone()) else {
+        let due = self.state.lock().begin_recounts();
+        if due.is_empty() {
             return Ok(None);
-        };
-        let (from, bucket, to) = state.buckets.around(&key);
-        let is_split = bucket.timeline.is_none() || bucket.rows > state.buckets.rows_max();
-        let rows_max = state.buckets.rows_max() / if is_split { 2 } else { 1 };
-        state.recounting =
-            Some(Recounting { from: from.clone(), to: to.clone(), changes: Vec::new() });
-        drop(state);
-
+        }
         let snapshot = store.followed_snapshot();
         let is_loading = Counters::load(&snapshot)?.is_loading;
         self.state.lock().awaits_load = is_loading;
         if is_loading {
-            self.state.lock().recounting = None;
+            self.state.lock().recounting.clear();
             return Ok(None);
         }
-        let counted = recount(&snapshot, &from, to.as_deref(), rows_max)?;
-        let work = counted.work;
-        self.state.lock().finish_recount(counted);
+        let mut work = 0;
+        for counted in recount(&snapshot, &due)? {
+            work += counted.work;
+            let mut state = self.state.lock();
+            state.finish_recount(counted);
+            MutexGuard::unlock_fair(state);
+        }
         Ok(Some(work))
     }
 }
@@ -199,8 +197,8 @@ impl Derived for Counts {
 impl State {
     /// A load begins in a store that never had a key, so there is only one bucket.
     fn forget_all(&mut self) {
-        self.buckets.replace(Bytes::new(), None, Default::default(), 0);
-        (self.revision, self.recounting) = (None, None);
+        self.buckets.replace(vec![Default::default()], None, 0);
+        (self.revision, self.recounting) = Default::default();
     }
 
     /// The counts of earlier revisions include records that can no longer be read there.
@@ -209,7 +207,8 @@ impl State {
             News::Queue(queue) => self.erasures = self.erasures.or_later(queue),
             News::Erasure(erasure) => {
                 let end = prefix_end(&erasure.prefix);
-                for fence in self.buckets.fences_over(&erasure.prefix, open_end(&end)) {
+                let fences = self.buckets.fences_over(&erasure.prefix, open_end(&end));
+                for fence in Vec::from_iter(fences) {
                     self.change(&fence, Change::VoidBefore(erasure.newest));
                 }
             }
@@ -232,27 +231,49 @@ impl State {
 
     fn change(&mut self, key: &[u8], change: Change) {
         self.buckets.apply(key, change);
-        if let Some(Recounting { from, to, changes }) = &mut self.recounting
-            && *key >= **from
+        let mut begun = self.recounting.range_mut::<[u8], _>((Unbounded, Included(key)));
+        if let Some((_, Recounting { to, changes })) = begun.next_back()
             && to.as_ref().is_none_or(|to| *key < **to)
         {
             changes.push((Bytes::copy_from_slice(key), change));
         }
     }
 
-    fn finish_recount(&mut self, Recount { mut bucket, cut, revision, .. }: Recount) {
+    /// Keeps the changes to these keys from now on.
+    fn watch(&mut self, from: &Bytes, to: &Option<Bytes>) {
+        self.recounting.insert(from.clone(), Recounting { to: to.clone(), changes: Vec::new() });
+    }
+
+    /// Those that are due go before the check after a start.
+    fn begin_recounts(&mut self) -> Vec<Due> {
+        let mut fences = Vec::from_iter(self.buckets.due().take(PARTS_PER_STEP).cloned());
+        if let Some(from) = self.unchecked_from.as_ref().filter(|_| fences.is_empty()) {
+            fences.extend(self.buckets.fences_over(from, None).take(PARTS_PER_STEP));
+        }
+        let begin = |fence: Bytes| {
+            let (from, bucket, to) = self.buckets.around(&fence);
+            let is_split = bucket.timeline.is_none() || bucket.rows > self.buckets.rows_max();
+            let rows_max = self.buckets.rows_max() / if is_split { 2 } else { 1 };
+            self.watch(&from, &to);
+            Due { from, to, rows_max, is_split }
+        };
+        fences.into_iter().map(begin).collect()
+    }
+
+    fn finish_recount(&mut self, Recount { mut buckets, cut, revision, .. }: Recount) {
+        let from = buckets[0].0.clone();
         // A load may have begun meanwhile.
-        let Some(Recounting { from, to, changes }) = self.recounting.take() else { return };
-        let mut is_cut_gone = false;
-        for (key, change) in changes {
-            match change {
-                Change::Record { revision: at, .. } if at <= revision => {}
-                Change::RowGone if cut.as_ref() == Some(&key) => is_cut_gone = true,
-                _ if cut.as_ref().is_none_or(|cut| key < cut) => {
-                    bucket.apply(change, self.buckets.rows_max())
-                }
-                _ => {}
-            }
+        let Some(Recounting { to, changes }) = self.recounting.remove(&from) else { return };
+        for (key, change) in
+            changes.iter().filter(|(key, _)| cut.as_ref().is_none_or(|cut| key < cut))
+        {
+            let own = buckets.partition_point(|(fence, _)| fence <= key) - 1;
+            let changed = match *change {
+                Change::Record { revision: at, .. } if at <= revision => &mut [],
+                Change::VoidBefore(_) => &mut buckets[..],
+                _ => &mut buckets[own..=own],
+            };
+            changed.iter_mut().for_each(|(_, it)| it.apply(*change, self.buckets.rows_max()));
         }
         self.revision = self.revision.max(Some(revision));
         let end = cut.clone().or(to);
@@ -262,11 +283,16 @@ impl State {
         {
             self.unchecked_from = end;
         }
-        if !self.buckets.replace(from, cut.clone(), bucket, revision) {
+        if !self.buckets.replace(buckets, cut, revision) {
             tracing::error!("a count of records was wrong, and has been corrected");
         }
-        if let Some(cut) = cut.filter(|_| is_cut_gone) {
-            self.buckets.note_gone(&cut);
+        self.note_gone_fences(&changes);
+    }
+
+    /// A new fence may have been made from a row that went meanwhile.
+    fn note_gone_fences(&mut self, changes: &[(Bytes, Change)]) {
+        for (key, _) in changes.iter().filter(|(_, it)| matches!(it, Change::RowGone)) {
+            self.buckets.note_gone(key);
         }
     }
 }
@@ -277,28 +303,62 @@ mod tests {
     use super::timeline::Timeline;
     use super::*;
 
-    #[test]
-    fn what_is_applied_during_a_split_goes_to_its_own_side_once() {
+    /// One bucket of ten records at revision 5, whose rows are being read.
+    fn splitting() -> State {
         let mut state = State {
             revision: Some(5),
             buckets: Buckets::new(100, &[(b"", 10, Some((5, 10)))]),
             inserts: InsertRuns::new(1, Vec::new()),
             unchecked_from: None,
-            recounting: Some(Recounting { from: Bytes::new(), to: None, changes: Vec::new() }),
+            recounting: BTreeMap::new(),
             forget_from: Bytes::new(),
             awaits_load: false,
             erasures: Queue::default(),
         };
-        for (revision, key) in [(6, b"a"), (7, b"b"), (8, b"x")] {
+        state.watch(&Bytes::new(), &None);
+        for (revision, key) in [(6, b"a"), (7, b"b"), (8, b"x"), (9, b"h")] {
             state.note_version(Stamp { revision, change: 0 }, key, Effect::Insert);
         }
-        // Its snapshot showed the first of them.
-        let bucket = Bucket { rows: 5, timeline: Some(Timeline::new(5, 4, [(6, 1)])) };
-        state.finish_recount(Recount { bucket, cut: Some("m".into()), revision: 6, work: 0 });
+        state
+    }
 
-        let count =
-            |range, revision| state.buckets.stretch(range, revision, |_| true).count.unwrap();
-        assert_eq!([5, 6, 7, 8].map(|it| count((b"", Some(b"m")), it)), [4, 5, 6, 6]);
-        assert_eq!([5, 6, 7, 8].map(|it| count((b"m", None), it)), [6, 6, 6, 7]);
+    /// Cuts it in three, by a snapshot that showed only the first insert.
+    fn finish(state: &mut State) {
+        let bucket = |timeline| Bucket { rows: 3, timeline: Some(timeline) };
+        let buckets = vec![
+            (Bytes::new(), bucket(Timeline::new(5, 1, [(6, 1)]))),
+            ("g".into(), bucket(Timeline::new(5, 3, []))),
+        ];
+        state.finish_recount(Recount { buckets, cut: Some("m".into()), revision: 6, work: 0 });
+    }
+
+    fn counts_at(state: &State, revision: i64) -> [Option<i64>; 3] {
+        let ranges: [(&[u8], Option<&[u8]>); 3] =
+            [(b"", Some(b"g")), (b"g", Some(b"m")), (b"m", None)];
+        ranges.map(|range| state.buckets.stretch(range, revision, |_| true).count)
+    }
+
+    #[test]
+    fn what_is_applied_during_a_split_goes_to_its_own_part_once() {
+        let state = &mut splitting();
+        finish(state);
+        let counts = [5, 6, 7, 8, 9].map(|it| counts_at(state, it).map(Option::unwrap));
+        assert_eq!(counts, [[1, 3, 6], [2, 3, 6], [3, 3, 6], [3, 3, 7], [3, 4, 7]]);
+    }
+
+    #[test]
+    fn an_erasure_during_a_split_voids_the_past_of_every_part() {
+        let state = &mut splitting();
+        state.change(b"", Change::VoidBefore(8));
+        finish(state);
+        assert_eq!([7, 8].map(|it| counts_at(state, it)), [[None; 3], [3, 3, 7].map(Some)]);
+    }
+
+    #[test]
+    fn a_fence_whose_row_went_during_a_split_is_stale() {
+        let state = &mut splitting();
+        [b"g", b"k", b"m"].into_iter().for_each(|key| state.change(key, Change::RowGone));
+        finish(state);
+        assert!(state.buckets.take_stale().into_iter().eq(["g", "m"]));
     }
 }

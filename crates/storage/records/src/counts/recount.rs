@@ -1,7 +1,8 @@
-//! Works out a [`Bucket`] from its rows. That builds the counts, splits a bucket and checks one.
+//! Works out [`Bucket`]s from their rows. That builds the counts, splits a bucket and checks one.
 
 use bytes::Bytes;
-use store::{Error, KEY_WORK, Meter, Metered, View};
+use itertools::Itertools;
+use store::{Error, KEY_WORK, Meter, Metered, PARTS_PER_STEP, Snapshot, View, side_by_side};
 
 use super::buckets::Bucket;
 use super::timeline::Timeline;
@@ -15,8 +16,26 @@ const WORK_PER_ROW_MAX: u64 = 6 * KEY_WORK;
 /// Enough for a few rows beside the start of the scan.
 const WORK_MIN: u64 = 256 * KEY_WORK;
 
+/// A bucket that is to be counted.
+pub struct Due {
+    pub from: Bytes,
+    pub to: Option<Bytes>,
+    /// For each bucket that is made of it.
+    pub rows_max: usize,
+    pub is_split: bool,
+}
+
+/// Some of a bucket's keys, for one thread.
+struct Part<'a> {
+    of: &'a Due,
+    from: Bytes,
+    /// The key of a row. Without it, only one new bucket is made.
+    end: Option<Bytes>,
+}
+
 pub struct Recount {
-    pub bucket: Bucket,
+    /// With their fences, in order. There is at least one.
+    pub buckets: Vec<(Bytes, Bucket)>,
     /// The first key that it left out, if it did not reach the end.
     pub cut: Option<Bytes>,
     /// Of the view.
@@ -24,10 +43,60 @@ pub struct Recount {
     pub work: u64,
 }
 
+/// Counts each of `due`, or its first parts if it is very large.
+pub fn recount(snapshot: &Snapshot, due: &[Due]) -> Result<Vec<Recount>, Error> {
+    let parts = due.iter().map(|it| it.parts(snapshot, PARTS_PER_STEP / due.len()));
+    let parts: Vec<_> = parts.flatten_ok().try_collect()?;
+    let rows = |part: &Part| part.end.as_ref().map_or(part.of.rows_max, |_| snapshot.part_rows());
+    let counted = side_by_side(&parts, parts.iter().map(rows).sum(), |it| it.count(snapshot))?;
+    let joined = parts.iter().zip(counted).coalesce(|(first, earlier), (part, later)| {
+        if part.from == part.of.from {
+            Err(((first, earlier), (part, later)))
+        } else {
+            Ok((first, earlier.join(later)))
+        }
+    });
+    Ok(joined.map(|(_, counted)| counted).collect())
+}
+
+impl Due {
+    fn parts(&self, snapshot: &Snapshot, count: usize) -> Result<Vec<Part<'_>>, Error> {
+        let (mut parts, mut from, to) = (Vec::new(), self.from.clone(), self.to.as_deref());
+        for near in Latest::part_ends(snapshot, &from, to, if self.is_split { count } else { 0 }) {
+            if near > from {
+                let Some(row) = Latest::between(snapshot, &near, to).next() else { break };
+                let end = Bytes::copy_from_slice(&row?.0);
+                let from = std::mem::replace(&mut from, end.clone());
+                parts.push(Part { of: self, from, end: Some(end) });
+            }
+        }
+        Ok(if parts.is_empty() { vec![Part { of: self, from, end: None }] } else { parts })
+    }
+}
+
+impl Part<'_> {
+    fn count(&self, view: &impl View) -> Result<Recount, Error> {
+        let to = self.end.as_deref().or(self.of.to.as_deref());
+        let count_from = |from| count_bucket(view, from, to, self.of.rows_max);
+        let mut counted = count_from(self.from.clone())?;
+        while let Some(from) = counted.cut.take_if(|_| self.end.is_some()) {
+            counted = counted.join(count_from(from)?);
+        }
+        Ok(Recount { cut: self.end.clone().or(counted.cut), ..counted })
+    }
+}
+
+impl Recount {
+    fn join(mut self, later: Self) -> Self {
+        self.buckets.extend(later.buckets);
+        Self { cut: later.cut, work: self.work + later.work, ..self }
+    }
+}
+
 /// Takes at most `rows_max` rows.
-pub fn recount(
+fn count_bucket(
     view: &impl View,
-    from: &[u8],
+    from: Bytes,
     to: Option<&[u8]>,
     rows_max: usize,
 ) -> Result<Recount, Error> {
@@ -36,7 +105,7 @@ pub fn recount(
     let Counters { revision, compacted, .. } = Counters::load(view)?;
     let (mut since, mut count, mut changes) = (compacted.max(0), 0, Vec::new());
     let (mut rows, mut cut) = (0, None);
-    for found in Latest::between(view, from, to) {
+    for found in Latest::between(view, &from, to) {
         let (key, latest) = found?;
         if rows == rows_max
             || rows > 0 && meter.spent() > WORK_MIN + rows_max as u64 * WORK_PER_ROW_MAX
@@ -52,7 +121,7 @@ pub fn recount(
     changes.sort_unstable();
     count -= changes.iter().map(|(_, gain)| gain).sum::<i64>();
     let bucket = Bucket { rows, timeline: Some(Timeline::new(since, count, changes)) };
-    Ok(Recount { bucket, cut, revision, work: meter.spent() })
+    Ok(Recount { buckets: vec![(from, bucket)], cut, revision, work: meter.spent() })
 }
 
 /// Adds the key's creations and deletes after `since`, newest first. Returns the revision after which

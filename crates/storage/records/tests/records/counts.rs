@@ -27,6 +27,8 @@ pub fn options(counted_rows_max: usize) -> Options {
     Options {
         derive: Some(records::derive),
         counted_rows_max,
+        // A part of a pass is one block of the index.
+        census_step_rows: 256,
         checkpoint_bytes: 100_000,
         ..options
     }
@@ -267,6 +269,26 @@ fn saved_counts_serve_at_once_after_a_start_and_missing_ones_are_built() {
     rig.await_checkpoint();
     let rig = rig.restart(FOREVER, eager());
     assert_eq!(page(&rig, 0, SortOrder::None), Ok((LOADED + 1, bytes("00000"))));
+}
+
+#[test]
+fn missing_counts_are_built_many_buckets_at_a_time() {
+    let mut rig = open(Options { derive: None, checkpoint_bytes: 1, ..options(16) });
+    let key = |n| format!("{n:05}");
+    (0..50).for_each(|round| rig.write_all([txn((0..100).map(|n| put(key(n * 50 + round), "")))]));
+    rig.await_checkpoint();
+    let (counts, mut turns) = (records::derive(&options(16), &[]), 0);
+    while counts.has_work() {
+        counts.work(&rig.reader).unwrap();
+        turns += 1;
+    }
+    // A turn that cuts buckets off one by one takes some 30 rows.
+    assert!(turns < 20, "{turns} turns");
+
+    let mut rig = rig.restart(FOREVER, options(16));
+    rig.save();
+    assert!((1..5000).step_by(7).all(|n| count_below(&rig.reader.snapshot(), key(n)) == n));
+    assert_eq!(page(&rig, 26, SortOrder::None), Ok((2500, bytes("00000"))));
 }
 
 #[test]

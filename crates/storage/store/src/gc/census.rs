@@ -16,13 +16,14 @@ use paxos::{Address, Slot};
 use super::address_set::AddressSet;
 use crate::row::{Body, Footprint};
 use crate::totals::Totals;
-use crate::{Error, Result, Row, Snapshot, View, batch};
+use crate::{Error, Result, Row, Snapshot, batch, side_by_side};
 
 /// A round must take less time than clients took to make its changes, or the next is longer. So one
 /// step takes this many times as many changes as it scans rows, and looks them up on several threads.
 const CHANGES_PER_ROW: usize = 2;
-const THREADS_MAX: usize = 8;
-const CHANGES_PER_THREAD_MIN: usize = 1024;
+const CHANGES_PER_PART: usize = 1024;
+/// The two lookups for a change take as long as scanning this many rows.
+const ROWS_PER_CHANGE: usize = 8;
 const HEADER_BYTES_AT_ONCE: usize = 1 << 20;
 
 /// It moves on only while it has taken at most so many steps for each that has scanned, and a few
@@ -50,6 +51,14 @@ pub(super) struct Census {
     spare_steps: i64,
 }
 
+/// What the census needs of a row. The default is that of a key without one.
+#[derive(Default)]
+struct Counted {
+    footprint: Footprint,
+    /// With the fingerprint of its key.
+    value: Option<(Address, u32)>,
+}
+
 /// What was written behind the scan between two snapshots.
 struct Changes {
     before: Snapshot,
@@ -75,7 +84,7 @@ impl Census {
         if self.changes.is_some() {
             return Ok(false);
         }
-        self.scan(step_rows)?;
+        self.scan()?;
         self.spare_steps = (self.spare_steps + STEPS_PER_SCAN_MAX).min(SPARE_STEPS_MAX);
         let waiting_max = if self.next_key.is_some() { step_rows * WAITING_STEPS } else { 0 };
         let mut added = 0;
@@ -119,42 +128,45 @@ impl Census {
         )))
     }
 
-    fn scan(&mut self, count: usize) -> Result<()> {
+    fn scan(&mut self) -> Result<()> {
         let Some(from) = self.next_key.take() else { return Ok(()) };
-        let snapshot = self.snapshot.clone();
-        let (slots, mut rows) = (snapshot.trim()..snapshot.applied(), snapshot.scan(&from, None));
-        for found in rows.by_ref().take(count) {
-            let (key, row) = found?;
+        let snapshot = &self.snapshot;
+        let slots = snapshot.trim()..snapshot.applied();
+        let (parts, next_key) = snapshot.scan_step(&from, |key, row| {
             if !matches!(row.body, Body::Logged(place) if slots.contains(&place.slot)) {
                 return Err(Error::damaged("the index has a row that the log does not"));
             }
             snapshot.shared.old_rows.note(&row);
-            self.count(&key, None, Some(&row));
-        }
-        self.next_key = rows.next().transpose()?.map(|(key, _)| key);
+            Ok(Some(Counted::of(key, Some(row))))
+        })?;
+        self.next_key = next_key;
+        parts.into_iter().flatten().for_each(|row| self.count(Counted::default(), row));
         Ok(())
     }
 
     fn recount(&mut self, count: usize) -> Result<()> {
         let Some(mut changes) = self.changes.take() else { return Ok(()) };
         let keys = changes.take_keys(count, self.next_key.as_ref().expect("it has moved on"))?;
-        let rows = look_up(&keys, &changes.before, &self.snapshot)?;
-        for (key, (old, new)) in keys.iter().zip(rows) {
-            self.count(key, old.as_ref(), new.as_ref());
+        for (old, new) in look_up(&keys, &changes.before, &self.snapshot)?.into_iter().flatten() {
+            self.count(old, new);
         }
         self.changes = Some(changes).filter(|it| !it.unread.is_empty() || !it.keys.is_empty());
         Ok(())
     }
 
     /// A value belongs to one key, and never returns once that has another.
-    fn count(&mut self, key: &[u8], old: Option<&Row>, new: Option<&Row>) {
-        let footprint =
-            |row: Option<&Row>| row.map_or(Footprint::default(), |it| it.footprint(key));
-        self.died.extend(self.sum.replace(footprint(old), footprint(new)));
-        let is_new = |it: &(Address, u32)| old.and_then(Row::address) != Some(it.0);
-        if let Some(value) = new.and_then(Row::fingerprinted).filter(is_new) {
+    fn count(&mut self, old: Counted, new: Counted) {
+        self.died.extend(self.sum.replace(old.footprint, new.footprint));
+        if let Some(value) = new.value.filter(|new| old.value.is_none_or(|old| old.0 != new.0)) {
             self.heaps[(value.0.slot.0 / STRETCH_SLOTS) as usize % HEAPS].push(value);
         }
+    }
+}
+
+impl Counted {
+    fn of(key: &[u8], row: Option<Row>) -> Self {
+        let counted = |row: Row| Self { footprint: row.footprint(key), value: row.fingerprinted() };
+        row.map(counted).unwrap_or_default()
     }
 }
 
@@ -178,24 +190,12 @@ impl Changes {
 }
 
 /// The row of each key in both snapshots.
-fn look_up(
-    keys: &[Bytes],
-    old: &Snapshot,
-    new: &Snapshot,
-) -> Result<Vec<(Option<Row>, Option<Row>)>> {
-    let look_up_part = |keys: &[Bytes]| -> Result<Vec<_>> {
+fn look_up(keys: &[Bytes], old: &Snapshot, new: &Snapshot) -> Result<Vec<Vec<(Counted, Counted)>>> {
+    let parts = Vec::from_iter(keys.chunks(CHANGES_PER_PART));
+    side_by_side(&parts, keys.len() * ROWS_PER_CHANGE, |keys| {
         let keys = Vec::from_iter(keys.iter().map(|key| &key[..]));
-        Ok(old.get_all(&keys)?.into_iter().zip(new.get_all(&keys)?).collect())
-    };
-    let mut parts = keys.chunks(keys.len().div_ceil(THREADS_MAX).max(CHANGES_PER_THREAD_MIN));
-    let own = parts.next().unwrap_or_default();
-    std::thread::scope(|scope| {
-        let helpers = Vec::from_iter(parts.map(|part| scope.spawn(move || look_up_part(part))));
-        let mut rows = look_up_part(own)?;
-        for helper in helpers {
-            rows.extend(helper.join().expect("a panic ends the process")?);
-        }
-        Ok(rows)
+        let rows = itertools::izip!(&keys, old.get_all(&keys)?, new.get_all(&keys)?);
+        Ok(rows.map(|(key, old, new)| (Counted::of(key, old), Counted::of(key, new))).collect())
     })
 }
 

@@ -72,9 +72,11 @@ impl Fences {
         Ok(low)
     }
 
-    /// The start of each block's last key, and the block's size.
-    pub fn ends(&self) -> impl Iterator<Item = (&[u8], u64)> {
-        self.fences.iter().map(|fence| (self.kept(fence), fence.size.into()))
+    /// The start of each block's last key, and the block's size, but for those that surely end below `key`.
+    pub fn ends_from(&self, key: &[u8]) -> impl Iterator<Item = (&[u8], u64)> + use<'_> {
+        let start = &key[..key.len().min(KEPT_BYTES)];
+        let later = &self.fences[self.fences.partition_point(|fence| self.kept(fence) < start)..];
+        later.iter().map(|fence| (self.kept(fence), fence.size.into()))
     }
 
     pub fn blocks_from(&self, position: usize) -> impl Iterator<Item = BlockHandle> {

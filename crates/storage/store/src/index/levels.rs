@@ -138,7 +138,7 @@ impl Merge {
     pub fn parts(&self, bytes_max: u64) -> Vec<KeyRange<'_>> {
         let total = self.inputs.iter().map(bytes).sum::<u64>();
         let part_bytes = total / total.div_ceil(bytes_max).max(1);
-        let runs = self.inputs.iter().map(|run| run.iter().flat_map(|table| table.block_ends()));
+        let runs = self.inputs.iter().map(|run| run.iter().flat_map(|table| table.block_ends(&[])));
         let (mut parts, mut from, mut taken) = (Vec::new(), &[][..], 0);
         for (key, block_bytes) in runs.kmerge() {
             if taken >= part_bytes && key > from {

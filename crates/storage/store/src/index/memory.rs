@@ -109,4 +109,9 @@ impl Checkpoint for Saved {
         let rows = self.rows.range::<_, [u8]>((Bound::Included(range.0), end));
         vec![Box::new(rows.map(|(key, row)| Ok((key.clone(), Some(row.clone())))))]
     }
+
+    /// It has no blocks.
+    fn part_ends(&self, _: KeyRange<'_>, _: usize, _: usize) -> Vec<Bytes> {
+        Vec::new()
+    }
 }

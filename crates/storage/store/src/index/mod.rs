@@ -22,6 +22,7 @@ use bytes::Bytes;
 use paxos::{Chain, ClusterId, ShardId, Slot, Tag};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use lanes::map_in_lanes;
 pub(crate) use lsm::LsmIndex;
 #[cfg(feature = "sim")]
 pub use memory::MemoryIndex;
@@ -76,6 +77,9 @@ pub trait Checkpoint: Send + Sync {
 
     /// Newest first.
     fn layers(&self, range: KeyRange<'_>, wait: Wait) -> Vec<Layer<'_>>;
+
+    /// See [`Snapshot::part_ends`](crate::Snapshot::part_ends). Each part has so many `blocks`.
+    fn part_ends(&self, range: KeyRange<'_>, blocks: usize, count: usize) -> Vec<Bytes>;
 }
 
 /// Says which state a map is: all that the store knows besides its rows.

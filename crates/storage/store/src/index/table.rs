@@ -127,8 +127,8 @@ impl TableReader {
         self.listing.bytes
     }
 
-    pub fn block_ends(&self) -> impl Iterator<Item = (&[u8], u64)> {
-        self.fences.ends()
+    pub fn block_ends(&self, from: &[u8]) -> impl Iterator<Item = (&[u8], u64)> + use<'_> {
+        self.fences.ends_from(from)
     }
 
     /// All from that key on, in large reads that pass the cache by.

@@ -120,11 +120,26 @@ impl Checkpoint for Tables {
         }
     }
 
-    fn layers(&self, (from, to): KeyRange<'_>, wait: Wait) -> Vec<Layer<'_>> {
-        let from = Slice::from(encode_key(from));
-        let to = Slice::from(to.map_or(LABEL_KEY.into(), encode_key)).max(from.clone());
+    fn layers(&self, range: KeyRange<'_>, wait: Wait) -> Vec<Layer<'_>> {
+        let (from, to) = encode_range(range);
         self.runs.iter().map(|run| layer(run, from.clone(), to.clone(), wait)).collect()
     }
+
+    fn part_ends(&self, range: KeyRange<'_>, blocks: usize, count: usize) -> Vec<Bytes> {
+        let (from, to) = encode_range(range);
+        let tables = self.runs.iter().map(|run| tables_from(run, &from));
+        let ends = tables.map(|run| run.iter().flat_map(|table| table.block_ends(&from))).kmerge();
+        let ends = ends.map(|(key, _)| key).skip(blocks).step_by(blocks);
+        // Fences keep only the start of a key. Once two are equal, any number of rows may lie before the next.
+        let parts = std::iter::once(&*from).chain(ends).tuple_windows();
+        let parts = parts.take_while(|&(start, end)| start < end && *end < *to);
+        parts.take(count).map(|(_, end)| Bytes::copy_from_slice(&end[1..])).collect()
+    }
+}
+
+fn encode_range((from, to): KeyRange) -> (Slice, Slice) {
+    let from = Slice::from(encode_key(from));
+    (from.clone(), Slice::from(to.map_or(LABEL_KEY.into(), encode_key)).max(from))
 }
 
 pub fn read_label(runs: &[Run]) -> Result<Option<Label>> {

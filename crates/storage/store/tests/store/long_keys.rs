@@ -1,8 +1,10 @@
 //! Keys of which the index keeps only the start in memory.
 
+use std::path::Path;
+
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use store::{Folder, View};
+use store::{Folder, Options, View};
 
 use crate::index::{eager, save};
 use crate::rig::Rig;
@@ -16,10 +18,8 @@ fn key(rng: &mut StdRng) -> Vec<u8> {
     std::iter::repeat_n(b'k', stem).chain(tail).collect()
 }
 
-#[test]
-fn keys_that_differ_only_far_in_are_found() {
-    let (path, rng) = (tempfile::tempdir().unwrap(), &mut StdRng::seed_from_u64(1));
-    let mut rig = Rig::new(Folder::lock(path.path(), eager()).unwrap(), eager());
+fn filled(path: &Path, rng: &mut StdRng, options: Options) -> Rig {
+    let mut rig = Rig::new(Folder::lock(path, options.clone()).unwrap(), options);
     for round in 0..10 {
         let steps = (0..150).map(|_| match (key(rng), rng.random_bool(0.8)) {
             (key, true) => Step::Put { key, head: vec![round], body_len: 0 },
@@ -29,7 +29,23 @@ fn keys_that_differ_only_far_in_are_found() {
     }
     rig.resume(rig.folder.open().unwrap());
     rig.check();
+    rig
+}
 
+/// Its parts end at the starts of keys, of which many are equal.
+#[test]
+fn a_pass_in_parts_meets_every_row_once() {
+    for census_step_rows in [1, 700, 5000, 20_000] {
+        let (path, rng) = (tempfile::tempdir().unwrap(), &mut StdRng::seed_from_u64(1));
+        let rig = filled(path.path(), rng, Options { census_step_rows, ..eager() });
+        rig.reader.snapshot().check_totals().unwrap();
+    }
+}
+
+#[test]
+fn keys_that_differ_only_far_in_are_found() {
+    let (path, rng) = (tempfile::tempdir().unwrap(), &mut StdRng::seed_from_u64(1));
+    let rig = filled(path.path(), rng, eager());
     let snapshot = rig.reader.snapshot();
     for _ in 0..2000 {
         let mut ends = [key(rng), key(rng)];

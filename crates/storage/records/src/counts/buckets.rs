@@ -79,7 +79,7 @@ impl Buckets {
     /// The most rows in a bucket. A count scans two buckets and adds up the others, so it is cheapest
     /// if this grows with their number. It reaches 8,192 at some 200 million keys.
     pub fn rows_max(&self) -> usize {
-        (self.by_fence.len() / BUCKETS_PER_ROW).max(ROWS_MAX_AT_FIRST).min(self.rows_limit)
+        self.rows_max_among(self.by_fence.len())
     }
 
     /// Some buckets from the fence `from` on, as they stood at `revision`, and the fence after them.
@@ -268,11 +268,17 @@ impl Buckets {
         up_to_key.next_back().expect("the first fence is empty")
     }
 
+    fn rows_max_among(&self, buckets: usize) -> usize {
+        (buckets / BUCKETS_PER_ROW).max(ROWS_MAX_AT_FIRST).min(self.rows_limit)
+    }
+
     fn insert(&mut self, fence: Bytes, mut bucket: Bucket) {
-        if bucket.rows > self.rows_max() || bucket.timeline.is_none() {
+        // As its recount will see it. With a lower limit it would be due for ever, and never split.
+        let rows_max = self.rows_max_among(self.by_fence.len() + 1);
+        if bucket.rows > rows_max || bucket.timeline.is_none() {
             self.due.insert(fence.clone());
         }
-        bucket.limit_changes(self.rows_max());
+        bucket.limit_changes(rows_max);
         self.by_fence.insert(fence, bucket);
     }
 
@@ -309,4 +315,22 @@ impl Bucket {
 /// None stands for no end.
 pub fn ends_by(end: Option<&Bytes>, to: Option<&[u8]>) -> bool {
     to.is_none_or(|to| end.is_some_and(|end| **end <= *to))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bucket_that_is_just_full_is_not_due_again_after_its_recount() {
+        for count in 3000..3000 + BUCKETS_PER_ROW {
+            let fences = Vec::from_iter((1..count).map(usize::to_be_bytes));
+            let fences = fences.iter().map(|it| &it[..]).chain([&[][..]]);
+            let mut buckets =
+                Buckets::new(8192, &Vec::from_iter(fences.map(|it| (it, 0, Some((0, 0))))));
+            let full = Bucket { rows: buckets.rows_max(), timeline: Some(Timeline::new(0, 0, [])) };
+            buckets.replace(vec![(Bytes::new(), full)], None, 0);
+            assert!(!buckets.has_work(), "among {count}");
+        }
+    }
 }

@@ -45,18 +45,14 @@ pub struct Recount {
 
 /// Counts each of `due`, or its first parts if it is very large.
 pub fn recount(snapshot: &Snapshot, due: &[Due]) -> Result<Vec<Recount>, Error> {
-    let parts = due.iter().map(|it| it.parts(snapshot, PARTS_PER_STEP / due.len()));
-    let parts: Vec<_> = parts.flatten_ok().try_collect()?;
-    let rows = |part: &Part| part.end.as_ref().map_or(part.of.rows_max, |_| snapshot.part_rows());
-    let counted = side_by_side(&parts, parts.iter().map(rows).sum(), |it| it.count(snapshot))?;
-    let joined = parts.iter().zip(counted).coalesce(|(first, earlier), (part, later)| {
-        if part.from == part.of.from {
-            Err(((first, earlier), (part, later)))
-        } else {
-            Ok((first, earlier.join(later)))
-        }
-    });
-    Ok(joined.map(|(_, counted)| counted).collect())
+    let parts_of: Vec<_> =
+        due.iter().map(|it| it.parts(snapshot, PARTS_PER_STEP / due.len())).try_collect()?;
+    let all = Vec::from_iter(parts_of.iter().flatten());
+    let rows = |part: &&Part| part.end.as_ref().map_or(part.of.rows_max, |_| snapshot.part_rows());
+    let mut counted =
+        side_by_side(&all, all.iter().map(rows).sum(), |it| it.count(snapshot))?.into_iter();
+    let join = |parts: &Vec<Part>| counted.by_ref().take(parts.len()).reduce(Recount::join);
+    Ok(parts_of.iter().filter_map(join).collect())
 }
 
 impl Due {

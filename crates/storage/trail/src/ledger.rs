@@ -110,7 +110,7 @@ impl Ledger {
 
     /// `command` comes from [`Page::command`](crate::Page::command). Returns false if it does not.
     pub fn append(&self, command: &Bytes, tx: &mut Transaction) -> Result<bool> {
-        let Ok(((_, label, filter), page)) =
+        let Ok(((_, label, filter), page @ [_, ..])) =
             postcard::take_from_bytes::<(u8, Label, &[u8])>(command)
         else {
             return Ok(false);

@@ -16,6 +16,14 @@ use crate::fixture::{entry, founders, sign, value};
 use crate::{encode, join, stores};
 
 #[test]
+fn an_empty_page_leaves_no_hole_in_the_audit_trail() {
+    let (mut store, label) = (stores::Store::empty(), [0; 2 + 32 + 1]);
+    let command = [&[trail::APPEND][..], &label, &[0]].concat();
+    let reply = store.execute(stores::records(), command.into()).unwrap();
+    assert!(records::decode_reply(reply).unwrap().is_err());
+}
+
+#[test]
 fn an_acceptor_cannot_use_up_the_ballots() {
     for number in [u64::MAX, u64::MAX - 1] {
         let promised = forge(Ballot { number, nonce: 0 });

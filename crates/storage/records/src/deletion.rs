@@ -3,27 +3,32 @@
 //! Its command only stores the range and counts the records. Housekeeping then deletes a piece with
 //! each batch, at a revision of its own, whoever leads. Until the last piece, every request that
 //! touches the range is told to wait. So no present state shows a part of it, and other keys go on.
+//! No past state does either: the range stays stored while its revisions are in the history, and a
+//! read at one of them is refused if it would lack what the pieces had deleted by then.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use etcd_proto::{DeleteRangeRequest, DeleteRangeResponse, KeyValue};
+use etcd_proto::{DeleteRangeRequest, DeleteRangeResponse, KeyValue, RangeRequest};
 use prost::Message;
 use serde::{Deserialize, Serialize};
 use store::{Error, Transaction, View};
 
 use crate::counts::Counter;
 use crate::response::header;
-use crate::rows::{self, Counters, KEY_BYTES_MAX, Latest, inconsistent, open_end};
+use crate::rows::{self, Counters, KEY_BYTES_MAX, Latest, inconsistent, open_end, successor};
 use crate::write::Writing;
-use crate::{Failure, Rejection, Request, Span, rejection};
+use crate::{Failure, Rejection, Request, rejection};
 
-/// Opens the command, and the keys of all its rows.
+/// Opens the command, and the keys of its rows.
 pub(crate) const DELETION: u8 = b'd';
 const ROW: &[u8] = b"d";
-/// And then the last revision before it began.
-const NOTE: &[u8] = b"dn";
-const NOTES_END: &[u8] = b"do";
-/// Even if they are compacted, for tries with request ids. So many deletions take longer than an id is kept.
-const NOTES_KEPT: usize = 1024;
+const ENDS: &[u8] = b"de";
+/// Followed by the revisions before and after a finished deletion.
+const FINISHED: &[u8] = b"df";
+/// For tries with request ids. So many deletions take longer than an id is kept.
+const ENDS_KEPT: usize = 1024;
 
 /// Up to so many are deleted at one revision, unless their keys are long.
 pub(crate) const KEYS_AT_ONCE: usize = 250_000;
@@ -43,16 +48,9 @@ struct Deletion {
     next: Bytes,
 }
 
-/// Outlasts a deletion, for its client and for backups.
-#[derive(Serialize, Deserialize)]
-struct Note {
-    /// These three are the [`Deletion`]'s.
-    revision: i64,
-    start: Bytes,
-    end: Bytes,
-    /// That of the last piece, once there is one.
-    ended: Option<i64>,
-}
+/// The revisions before and after each of the last deletions.
+#[derive(Default, Serialize, Deserialize)]
+struct Ends(VecDeque<(i64, i64)>);
 
 /// Whether this is the response to a DeleteRange that has only begun. Its header has the revision
 /// before that, negated.
@@ -76,26 +74,13 @@ pub(crate) fn finish(command: &[u8], tx: &Transaction) -> Result<Bytes, Failure>
     }
     let begun = DeleteRangeResponse::decode(&command[1..]).or(Err(Rejection::Malformed))?;
     let revision = begun.header.unwrap_or_default().revision.saturating_neg();
-    match tx.get(&note_key(revision))?.as_ref().map(rows::decode).transpose()? {
-        Some(Note { ended: Some(end), .. }) => {
-            Ok(rejection::accept(&DeleteRangeResponse { header: header(end), ..begun }))
-        }
-        Some(_) => Err(Rejection::Deleting.into()),
-        None => Err(Rejection::AnswerGone { revision, succeeded: true }.into()),
+    if let Some((_, end)) = Ends::load(tx)?.0.into_iter().find(|it| it.0 == revision) {
+        Ok(rejection::accept(&DeleteRangeResponse { header: header(end), ..begun }))
+    } else if Counters::load(tx)?.is_deleting {
+        Err(Rejection::Deleting.into())
+    } else {
+        Err(Rejection::AnswerGone { revision, succeeded: true }.into())
     }
-}
-
-/// Each deletion whose pieces come at `revision` or later, as one change at the first revision that
-/// could have a piece. A backup that has this change need never restore a part of the range.
-pub(crate) fn whole_ranges(view: &impl View, revision: i64) -> Result<Vec<KeyValue>, Error> {
-    let notes = view.scan(&note_key(revision.max(1) - 1), Some(NOTES_END));
-    let change = |Note { revision, start, end, .. }| KeyValue {
-        key: start,
-        range_end: end,
-        mod_revision: revision + 1,
-        ..Default::default()
-    };
-    notes.map(|found| rows::decode(&found?.1).map(change)).collect()
 }
 
 pub(crate) fn begin(delete: &DeleteRangeRequest, tx: &mut Transaction) -> Result<Bytes, Failure> {
@@ -108,12 +93,7 @@ pub(crate) fn begin(delete: &DeleteRangeRequest, tx: &mut Transaction) -> Result
         [&delete.key, &delete.range_end].map(|it| it.slice(..it.len().min(KEY_BYTES_MAX + 1)));
     let counter = Counter::new(tx, &counters, counters.revision);
     let deleted = counter.count(start.clone(), open_end(&end))?;
-    let compacted = tx.scan(NOTE, Some(&note_key(counters.compacted.max(1) - 1)));
-    let compacted = compacted.map(|found| Ok(found?.0)).collect::<Result<Vec<_>, Error>>()?;
-    compacted.iter().rev().skip(NOTES_KEPT).for_each(|key| tx.delete(key));
-    let deletion = Deletion { revision: counters.revision, next: start.clone(), start, end };
-    deletion.save(tx);
-    deletion.note(None, tx);
+    Deletion { revision: counters.revision, next: start.clone(), start, end }.save(tx);
     Counters { is_deleting: true, ..counters }.save(tx);
     let header = header(-counters.revision);
     Ok(rejection::accept(&DeleteRangeResponse { header, deleted, prev_kvs: Vec::new() }))
@@ -121,7 +101,7 @@ pub(crate) fn begin(delete: &DeleteRangeRequest, tx: &mut Transaction) -> Result
 
 /// Deletes the next piece.
 pub(crate) fn advance(writing: &mut Writing) -> Result<(), Failure> {
-    let deletion = Deletion::load(writing.tx)?;
+    let deletion = Deletion::load(writing.tx, ROW)?;
     let (mut piece, mut key_bytes, mut next) = (Vec::new(), 0, None);
     for found in Latest::between(writing.tx, &deletion.next, open_end(&deletion.end)) {
         let (key, latest) = found?;
@@ -139,38 +119,103 @@ pub(crate) fn advance(writing: &mut Writing) -> Result<(), Failure> {
     match next {
         Some(next) => Deletion { next, ..deletion }.save(writing.tx),
         None => {
-            deletion.note(Some(writing.counters.revision), writing.tx);
+            let mut ends = Ends::load(writing.tx)?;
+            ends.0.push_front((deletion.revision, writing.counters.revision));
+            let unswept = ends.0.partition_point(|it| it.1 >= writing.counters.swept.revision);
+            ends.0.truncate(ENDS_KEPT.max(unswept));
+            if writing.counters.swept.revision < writing.counters.revision {
+                let finished = rows::encode(&Deletion { next: Bytes::new(), ..deletion });
+                writing.tx.put(&finished_key(ends.0[0]), &finished, Bytes::new());
+            }
+            writing.tx.put(ENDS, &rows::encode(&ends), Bytes::new());
             writing.tx.delete(ROW);
         }
     }
     Ok(())
 }
 
-fn note_key(revision: i64) -> Vec<u8> {
-    [NOTE, &revision.to_be_bytes()].concat()
+/// Refuses a range that would show a part of a finished deletion.
+pub(crate) fn check_past(
+    view: &impl View,
+    counters: &Counters,
+    range: &RangeRequest,
+) -> Result<(), Failure> {
+    let is_within = |&(before, last): &(i64, i64)| (before + 1..last).contains(&range.revision);
+    let Some((before, last)) = Ends::load(view)?.0.into_iter().find(is_within) else {
+        return Ok(());
+    };
+    let deletion = Deletion::load(view, &finished_key((before, last)))?;
+    if !deletion.touches(&range.key, &range.range_end) {
+        return Ok(());
+    }
+    // Pieces go in the order of the keys, so none had passed a record that was still there.
+    let counter = Counter::new(view, counters, range.revision);
+    let is_intact = range.key >= deletion.start
+        && counter.count(deletion.start, Some(&successor(&range.key)))? > 0;
+    if is_intact { Ok(()) } else { Err(Rejection::WithinDelete { before, last }.into()) }
+}
+
+/// Each deletion whose pieces come at `revision` or later, as one change at the first revision that
+/// could have a piece. A backup that has it never restores a part of the range. None if one is forgotten.
+pub(crate) fn whole_ranges(
+    view: &impl View,
+    counters: &Counters,
+    revision: i64,
+) -> Result<Option<Vec<KeyValue>>, Error> {
+    let finished = Ends::load(view)?.0.into_iter().rev().filter(|it| it.0 + 1 >= revision);
+    let mut changes = Vec::new();
+    for key in finished.map(finished_key).chain(counters.is_deleting.then(|| ROW.to_vec())) {
+        let Some(row) = view.get(&key)? else { return Ok(None) };
+        let Deletion { revision: before, start: key, end: range_end, .. } = rows::decode(&row)?;
+        changes.push(KeyValue { key, range_end, mod_revision: before + 1, ..Default::default() });
+    }
+    changes.retain(|it| it.mod_revision >= revision);
+    Ok(Some(changes))
+}
+
+/// Drops the ranges of the deletions that ended in these revisions, which the sweep has reached.
+pub(crate) fn forget(tx: &mut Transaction, swept: RangeInclusive<i64>) -> Result<(), Error> {
+    for ends in Ends::load(tx)?.0.into_iter().filter(|it| swept.contains(&it.1)) {
+        tx.delete(&finished_key(ends));
+    }
+    Ok(())
+}
+
+/// Leaves out the keys that a deletion under way is yet to reach.
+pub(crate) fn hide_doomed(view: &impl View, keys: &mut Vec<Bytes>) -> Result<(), Error> {
+    if Counters::load(view)?.is_deleting {
+        let deletion = Deletion::load(view, ROW)?;
+        keys.retain(|key| !deletion.touches(key, &[]));
+    }
+    Ok(())
+}
+
+fn finished_key((before, last): (i64, i64)) -> Vec<u8> {
+    [FINISHED, &before.to_be_bytes(), &last.to_be_bytes()].concat()
+}
+
+impl Ends {
+    fn load(view: &impl View) -> Result<Self, Error> {
+        view.get(ENDS)?.map_or(Ok(Self::default()), |row| rows::decode(&row))
+    }
 }
 
 impl Deletion {
-    fn load(view: &impl View) -> Result<Self, Error> {
-        rows::decode(&view.get(ROW)?.ok_or_else(inconsistent)?)
+    fn load(view: &impl View, key: &[u8]) -> Result<Self, Error> {
+        rows::decode(&view.get(key)?.ok_or_else(inconsistent)?)
     }
 
     fn save(&self, tx: &mut Transaction) {
         tx.put(ROW, &rows::encode(self), Bytes::new());
     }
 
-    fn note(self, ended: Option<i64>, tx: &mut Transaction) {
-        let Self { revision, start, end, .. } = self;
-        let note = rows::encode(&Note { revision, start, end, ended });
-        tx.put(&note_key(revision), &note, Bytes::new());
-    }
-
-    fn touches(&self, span: &Span) -> bool {
-        let reaches_start = match span.end {
-            [] => *span.key >= self.start,
+    /// `end` is as in a request.
+    fn touches(&self, key: &[u8], end: &[u8]) -> bool {
+        let reaches_start = match end {
+            [] => key >= &self.start[..],
             end => open_end(end).is_none_or(|end| end > &self.start[..]),
         };
-        reaches_start && open_end(&self.end).is_none_or(|end| &span.key[..] < end)
+        reaches_start && open_end(&self.end).is_none_or(|end| key < end)
     }
 }
 
@@ -181,10 +226,10 @@ impl Request {
         counters: &Counters,
     ) -> Result<(), Failure> {
         if counters.is_deleting {
-            let deletion = Deletion::load(view)?;
+            let deletion = Deletion::load(view, ROW)?;
             let is_past =
                 matches!(self, Self::Range(it) if (1..=deletion.revision).contains(&it.revision));
-            if !is_past && self.spans().iter().any(|span| deletion.touches(span)) {
+            if !is_past && self.spans().iter().any(|span| deletion.touches(span.key, span.end)) {
                 return Err(Rejection::Deleting.into());
             }
         }

@@ -212,8 +212,13 @@ fn visit_page(
             ..compacted(&counters, watch.start_revision + 1)
         });
     }
-    let ranges = is_backup(watch).then(|| deletion::whole_ranges(view, watch.start_revision));
-    let mut ranges = ranges.transpose()?.into_iter().flatten().peekable();
+    let ranges = match is_backup(watch) {
+        true => deletion::whole_ranges(view, &counters, watch.start_revision)?,
+        false => Some(Vec::new()),
+    };
+    let Some(mut ranges) = ranges.map(|it| it.into_iter().peekable()) else {
+        return Ok(compacted(&counters, counters.compacted));
+    };
     let visit = &mut |event: Event| {
         let revision = event.kv.as_ref().map_or(0, |it| it.mod_revision);
         while let Some(range) = ranges.next_if(|it| it.mod_revision <= revision) {

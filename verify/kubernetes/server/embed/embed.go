@@ -18,6 +18,7 @@ type Config struct {
 	ListenPeerUrls, AdvertisePeerUrls     []url.URL
 	ListenClientUrls, AdvertiseClientUrls []url.URL
 	UnsafeNoFsync                         bool
+	QuotaBackendBytes                     int64
 	WatchProgressNotifyInterval           time.Duration
 	ZapLoggerBuilder                      any
 	ClientTLSInfo                         transport.TLSInfo

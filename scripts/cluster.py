@@ -36,7 +36,7 @@ class Blindlog:
         if args.keepers_in_memory:
             memory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
             (folder / "data").mkdir()
-            for name in KEEPERS:
+            for name in KEEPERS[getattr(args, "keepers_on_disk", 0) :]:
                 (memory / name).mkdir()
                 (folder / "data" / name).symlink_to(memory / name)
         dev = self.start()

@@ -7,7 +7,9 @@ import os
 import subprocess
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 from cluster import ROOT, cpu_seconds, folder_mib, peak_mib, rates_during, report_of, start_bench, start_load
 
@@ -19,17 +21,21 @@ PEAK_MIX = "--mix=overwrite=2,read=1"
 OWN_RECORDS = ["--prefix=mixed", "--records=5000"]
 
 # From records saved a second, to requests a second and the generators' flags.
-WORKLOADS = {
+WORKLOADS: dict[str, Callable[[int], list[Any]]] = {
     "zipf": lambda writes: [writes, "--mix=overwrite"],
     "uniform": lambda writes: [writes, "--mix=overwrite", "--skew=0"],
     "peak": lambda writes: [writes * 3 // 2, PEAK_MIX],
     "clinic": lambda writes: [writes * 4, "--mix=insert=8,overwrite=2,recent=15,read=6,cold=7,patient=2"],
-    "import": lambda writes: [writes + 10, f"--mix=insert={writes},scan=10", "--connections=2"],
+    "insert": lambda writes: [writes, "--mix=insert"],
+    "import1": lambda writes: [writes + 10, f"--mix=insert={writes},scan=10", "--connections=1"],
+    "import4": lambda writes: [writes + 10, f"--mix=insert={writes},scan=10", "--connections=4"],
+    "fhir": lambda writes: [writes * 3 // 2, PEAK_MIX, "--value-size=fhir", "--prefix=fhir"],
+    "cas": lambda writes: [writes * 3 // 2, "--mix=overwrite=3,cas=1,read=2"],
     "sizes": lambda writes: [writes * RECORD_BYTES // MIXED_BYTES * 3 // 2, PEAK_MIX, "--value-size=16..1MiB", *OWN_RECORDS],
-    "transactions": lambda writes: [writes, "--mix=replace=1,overwrite=2,read=1"],
+    "txn": lambda writes: [writes, "--mix=replace=1,overwrite=2,read=1"],
     "bursts": lambda writes: [100, PEAK_MIX, f"--burst-rate={writes * 3 // 2}", "--burst-every=2500ms", "--burst-for=1s"],
     "one-connection": lambda writes: [writes, "--mix=overwrite", "--connections=1"],
-    "watchers": lambda writes: [writes, "--mix=overwrite", "--watchers=1000"],
+    "watchers": lambda writes: [writes * 3 // 2, PEAK_MIX, "--watchers=1000"],
 }
 
 
@@ -47,12 +53,12 @@ def build_stock_client():
 CLIENTS = {"bench": lambda args: [args.binary, "bench"], "stock": lambda args: [build_stock_client()]}
 
 
-def load(args, cluster, records):
+def load(args, cluster, records, writes=25_000):
     """A store begins to reclaim space once it has as much garbage as live records, and its first pass is
     its hardest. So this makes half as much again. etcd reclaims nothing unless it is asked, in its favour."""
 
     def run(*flags):
-        report = report_of(*start_bench(args, cluster, *WORKLOADS["zipf"](25_000), "--warm-up=0s", *flags))
+        report = report_of(*start_bench(args, cluster, *WORKLOADS["zipf"](writes), "--warm-up=0s", *flags))
         if report["wrong_answers"] or any(sweep["unanswered"] for sweep in report["sweeps"]):
             raise RuntimeError(f"the load failed: {report['sweeps']} {report['first_wrong_answers']}")
         return report
@@ -64,19 +70,20 @@ def load(args, cluster, records):
     cluster.settle()
 
 
-def measure(args, cluster, generator, rate, flags, fault=None, beside=None, cold=False):
-    """The generator's report, and what the kernel counted meanwhile."""
+def measure(args, cluster, generator, rate, flags, fault=None, beside=None, cold=False, probe=collections.Counter):
+    """The generator's report, and what the kernel and `probe` counted meanwhile."""
     if fault:
         fault, seconds = fault.split("@")
         threading.Timer(float(seconds), cluster.inflict, [fault]).start()
     process, files = start_load(generator, cluster, rate, *flags)
     if beside:
         modest = start_bench(args, cluster, *beside.split(), "--prefix=modest", "--connections=30")
-    cpu, own_cpu, disk, folders = [], [], [], collections.Counter()
+    cpu, own_cpu, disk, probed, folders = [], [], [], [], collections.Counter()
     while process.poll() is None:
         cpu.append((time.time(), cpu_seconds(cluster.pids)))
         own_cpu.append((time.time(), cpu_seconds({"generator": process.pid})))
         disk.append((time.time(), megabytes_moved(cluster.pids)))
+        probed.append((time.time(), probe()))
         folders |= folder_mib(cluster)
         if cold:
             evict_keepers(cluster)
@@ -89,6 +96,7 @@ def measure(args, cluster, generator, rate, flags, fault=None, beside=None, cold
         "cpu_microseconds": cores.get("all", 0) / max(done, 1) * 1e6,
         "generator_cores": rates_during(report, own_cpu).get("all", 0),
         "disk_mb_per_second": rates_during(report, disk),
+        "probed": rates_during(report, probed),
         "beside": report_of(*modest) if beside else None,
         "peak_mib": max(map(peak_mib, cluster.pids.values())),
         "folder_mib": folders,

@@ -1,18 +1,22 @@
-"""The CPU that a write's bytes need on this machine, whatever the program does around them."""
+"""What this machine can do without the program: the CPU that a write's bytes need, and its disk's speed."""
 
 import mmap
 import os
 import socket
 import subprocess
+import sys
 import tempfile
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
 PIECE_BYTES = 256 << 10
 PIECES = 1024
+FILE_BYTES = 64 << 20
+NODES = 10
 
 
 @dataclass
@@ -82,3 +86,26 @@ def disk_price(folder: Path) -> float:
             return price_of(lambda: os.write(file, piece))
         finally:
             os.close(file)
+
+
+def disk_alone(folder: Path, seconds: float) -> dict[str, int]:
+    """MB/s that ten threads get with direct, synced writes to new files, then over those, and with direct reads."""
+
+    def rate(file: int, job: str) -> float:
+        with mmap.mmap(-1, 2 << 20, mmap.MAP_PRIVATE) as page:
+            page.madvise(mmap.MADV_HUGEPAGE)
+            page.write(os.urandom(PIECE_BYTES))
+            span = sys.maxsize if job == "new" else min(FILE_BYTES, os.fstat(file).st_size)
+            moved, end = 0, time.time() + seconds / 3
+            while time.time() < end:
+                moved += (os.preadv if job == "read" else os.pwritev)(file, [memoryview(page)[:PIECE_BYTES]], moved % span)
+                if job != "read":
+                    os.fdatasync(file)
+            return moved / (seconds / 3)
+
+    with tempfile.TemporaryDirectory(dir=folder) as own, ThreadPoolExecutor(NODES) as pool:
+        files = [os.open(f"{own}/{n}", os.O_RDWR | os.O_CREAT | os.O_DIRECT) for n in range(NODES)]
+        rates = {job: round(sum(pool.map(rate, files, [job] * NODES)) / 1e6) for job in ["new", "over", "read"]}
+        for file in files:
+            os.close(file)
+    return rates

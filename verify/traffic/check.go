@@ -104,6 +104,9 @@ func (r *record) checkKey(k key, facts []fact, deletesInDoubt int) {
 		f := &facts[i]
 		switch writer := r.operationOf(f.writer); {
 		case !f.wasRead:
+			if writer != nil && writer.kind == cas && last != nil && last.writtenAt > writer.expected {
+				r.accuse("%v: a compare with revision %d passed after %+v", k, writer.expected, last)
+			}
 		case f.writtenAt > f.at:
 			r.accuse("%v: at revision %d it held a value from %d", k, f.at, f.writtenAt)
 		case last == nil && writer == nil: // as an earlier run left it

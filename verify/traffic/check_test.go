@@ -49,6 +49,8 @@ func TestEachKindOfWrongAnswerIsCaught(t *testing.T) {
 		"a write in doubt appears": {"", func(r *record, _ sighting) { r.scan(3, r.put(3, unknown)) }},
 		"a range is deleted":       {"", func(r *record, _ sighting) { r.then(rangeDelete(answered)); r.scan(3, ownPuts(r)...) }},
 		"a delete in doubt":        {"", func(r *record, _ sighting) { r.then(rangeDelete(unknown)); r.scan(3) }},
+		"a true compare":           {"", func(r *record, _ sighting) { r.then(operation{kind: cas, key: a, expected: 2, revision: 3}) }},
+		"a stale compare":          {"passed", func(r *record, _ sighting) { r.then(operation{kind: cas, key: a, expected: 1, revision: 3}) }},
 		"every event":              {"", func(r *record, s sighting) { r.hear(s, r.put(3, answered)) }},
 		"an old revision":          {"went back", func(r *record, s sighting) { r.put(3, answered); r.scan(2, s) }},
 		"an old value":             {"not follow", func(r *record, s sighting) { r.put(3, answered); r.scan(3, s) }},

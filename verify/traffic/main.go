@@ -41,7 +41,7 @@ var (
 	burstFor   = flag.Duration("burst-for", time.Second, "how long a burst lasts")
 
 	mix         = flag.String("mix", "overwrite=2,read=1", "weights of "+strings.Join(kindNames, ", "))
-	valueSize   = flag.String("value-size", "8KiB", "one size, or a range such as 16..1MiB")
+	valueSize   = flag.String("value-size", "8KiB", "one size, a range such as 16..1MiB, or fhir")
 	records     = flag.Int("records", 100_000, "records to choose from, ten to a patient")
 	skew        = flag.Float64("skew", 0.99, "the Zipf exponent by which patients are chosen; 0 is uniform")
 	scanRecords = flag.Int("scan-records", 500, "the most records that a scan returns")

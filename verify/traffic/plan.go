@@ -26,9 +26,13 @@ const (
 	cold   // reads any loaded record, whatever the skew
 	patient
 	scan
+	cas     // puts a hot key if nobody has since it was last heard of
+	lostCas // a cas whose compare failed, and that read the key instead
 )
 
-var kindNames = []string{"overwrite", "insert", "replace", "read", "recent", "cold", "patient", "scan"}
+const hotKeys = 100
+
+var kindNames = []string{"overwrite", "insert", "replace", "read", "recent", "cold", "patient", "scan", "cas"}
 
 // operation holds no pointer, so that the garbage collector need not walk millions of them.
 type operation struct {
@@ -39,6 +43,8 @@ type operation struct {
 	outcome             history.Outcome
 	shard               uint64
 	revision            int64
+	hot                 int   // which hot key a cas is for
+	expected            int64 // the revision that it compared with
 	readBytes           int
 	end                 key // a read has seen all that there is from `key` up to here
 }
@@ -46,7 +52,7 @@ type operation struct {
 // puts is how many keys it writes, from `key` on.
 func (o *operation) puts() int {
 	switch o.kind {
-	case overwrite, insert:
+	case overwrite, insert, cas:
 		return 1
 	case replace:
 		return 2
@@ -67,17 +73,20 @@ func plan() (operations []operation) {
 		ranks[rank] = math.Pow(float64(rank+1), -*skew)
 	}
 	popular := weighted(ranks)
-	smallest, largest := parseSizes()
+	size := parseSizes()
 	nextInsert := rand.Uint64()>>2 | 1<<62
 	for _, due := range arrivals() {
 		o := operation{kind: kind(kinds()), due: due, key: keyOf(uint64(popular()), rand.IntN(recordsPerPatient))}
-		o.size = int(math.Round(smallest * math.Pow(largest/smallest, rand.Float64())))
+		o.size = size()
 		switch o.kind {
 		case insert:
 			nextInsert++
 			o.key = keyOf(nextInsert/recordsPerPatient, int(nextInsert%recordsPerPatient))
 		case replace:
 			o.key.record, o.size = rand.IntN(recordsPerPatient-3), min(o.size, 512<<10)
+		case cas:
+			o.hot = rand.IntN(hotKeys)
+			o.key = keyOf(math.MaxUint64-uint64(o.hot), 0)
 		case cold:
 			o.key = keyOf(uint64(rand.IntN(patients())), o.key.record)
 		case patient:
@@ -129,7 +138,11 @@ func parseMix() []float64 {
 	return weights
 }
 
-func parseSizes() (smallest, largest float64) {
+// parseSizes returns a function that draws the size of a value.
+func parseSizes() func() int {
+	if *valueSize == "fhir" {
+		return func() int { return min(max(int(836*math.Exp(1.1*rand.NormFloat64())), 16), 64<<10) }
+	}
 	parse := func(text string) float64 {
 		digits := strings.TrimRight(text, "KMiB")
 		number, _ := strconv.ParseFloat(digits, 64)
@@ -139,5 +152,6 @@ func parseSizes() (smallest, largest float64) {
 		return number
 	}
 	low, high, _ := strings.Cut(*valueSize, "..")
-	return parse(low), parse(cmp.Or(high, low))
+	smallest, largest := parse(low), parse(cmp.Or(high, low))
+	return func() int { return int(math.Round(smallest * math.Pow(largest/smallest, rand.Float64()))) }
 }

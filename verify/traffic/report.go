@@ -26,7 +26,7 @@ func (r *run) report() object {
 	saves := []time.Duration{*warmUp, *warmUp + *duration}
 	for _, o := range r.operations {
 		kind, size, ok := "reads", "small_", o.outcome == history.Answered
-		if o.puts() > 0 {
+		if o.puts() > 0 || o.kind == lostCas {
 			kind = "writes"
 		}
 		if o.puts()*o.size+o.readBytes > smallBytesMax || o.kind == scan && !ok {
@@ -39,6 +39,9 @@ func (r *run) report() object {
 			parts["generator_lateness"].add(o.sent-o.due, true)
 		}
 		if ok && *warmUp <= o.returned && o.returned < *warmUp+*duration {
+			if o.kind == lostCas {
+				kind = "without effect"
+			}
 			done[kind]++
 			if savedBytes += o.puts() * o.size; o.puts() > 0 {
 				saves = append(saves, o.returned)
@@ -58,14 +61,15 @@ func (r *run) report() object {
 	}
 
 	report := object{
-		"started_unix_seconds": float64(r.start.Add(*warmUp).UnixMicro()) / 1e6,
-		"seconds":              duration.Seconds(),
-		"saved_bytes":          savedBytes,
-		"longest_write_gap_ms": milliseconds(gap),
-		"failures":             r.failures,
-		"watches":              watches,
-		"wrong_answers":        len(r.wrong),
-		"first_wrong_answers":  append([]string{}, r.wrong[:min(len(r.wrong), 20)]...),
+		"started_unix_seconds":  float64(r.start.Add(*warmUp).UnixMicro()) / 1e6,
+		"seconds":               duration.Seconds(),
+		"writes_without_effect": done["without effect"],
+		"saved_bytes":           savedBytes,
+		"longest_write_gap_ms":  milliseconds(gap),
+		"failures":              r.failures,
+		"watches":               watches,
+		"wrong_answers":         len(r.wrong),
+		"first_wrong_answers":   append([]string{}, r.wrong[:min(len(r.wrong), 20)]...),
 	}
 	for _, name := range []string{"offered", "writes", "reads"} {
 		report[name+"_per_second"] = done[name] / duration.Seconds()

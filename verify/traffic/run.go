@@ -30,6 +30,8 @@ type run struct {
 	buffers sync.Pool
 	// Indexes of the operations whose puts were last acknowledged, plus one.
 	recent [4096]atomic.Int64
+	// The revision at which each hot key was last heard to be written.
+	hot [hotKeys]atomic.Int64
 
 	mutex sync.Mutex
 	record
@@ -120,6 +122,9 @@ func (r *run) put(ctx context.Context, client clientv3.KV, index int) (*pb.Respo
 		// OpPut copies the value.
 		return clientv3.OpPut(k.String(), unsafe.String(&(*buffer)[0], o.size))
 	}
+	if o.kind == cas {
+		return r.swap(ctx, client, index, put(o.key))
+	}
 	if o.kind != replace {
 		response, err := client.Do(ctx, put(o.key))
 		if err != nil {
@@ -137,6 +142,28 @@ func (r *run) put(ctx context.Context, client clientv3.KV, index int) (*pb.Respo
 		steps[0].GetResponseRange().GetCount() != steps[1].GetResponseDeleteRange().GetDeleted() {
 		r.garbled("a range delete from %v was miscounted", first)
 	}
+	return response.Header, nil
+}
+
+func (r *run) swap(ctx context.Context, client clientv3.KV, index int, put clientv3.Op) (*pb.ResponseHeader, error) {
+	o := &r.operations[index]
+	o.expected, o.end = r.hot[o.hot].Load(), o.key.next(1)
+	unchanged := clientv3.Compare(clientv3.ModRevision(o.key.String()), "=", o.expected)
+	response, err := client.Txn(ctx).If(unchanged).Then(put).Else(clientv3.OpGet(o.key.String())).Commit()
+	if err != nil {
+		return nil, err
+	}
+	writtenAt := response.Header.Revision
+	if !response.Succeeded {
+		o.kind, writtenAt = lostCas, 0
+		for _, row := range response.Responses[0].GetResponseRange().GetKvs() {
+			writtenAt = r.see(index, row, o.key).writtenAt
+		}
+		if writtenAt == o.expected {
+			r.garbled("%v: a compare with its revision, %d, failed", o.key, writtenAt)
+		}
+	}
+	r.hot[o.hot].Store(writtenAt)
 	return response.Header, nil
 }
 
@@ -161,17 +188,24 @@ func (r *run) get(ctx context.Context, client clientv3.KV, index int) (*pb.Respo
 	}
 	earliest := o.key
 	for _, row := range response.Kvs {
-		seen := r.verify(row, earliest, o.end)
-		seen.reader, earliest = index, seen.key.next(1)
-		o.readBytes += len(row.Value)
-		r.mutex.Lock()
-		r.sightings = append(r.sightings, seen)
-		r.mutex.Unlock()
+		earliest = r.see(index, row, earliest).key.next(1)
 	}
 	if response.More {
 		o.end = earliest
 	}
 	return response.Header, nil
+}
+
+// see verifies and records a row that an operation read.
+func (r *run) see(index int, row *mvccpb.KeyValue, earliest key) sighting {
+	o := &r.operations[index]
+	seen := r.verify(row, earliest, o.end)
+	seen.reader = index
+	o.readBytes += len(row.Value)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.sightings = append(r.sightings, seen)
+	return seen
 }
 
 // verify requires the row to be intact, and in [from, to).

@@ -1,6 +1,9 @@
 """Turns the runs of `scripts/performance` into docs/performance.md."""
 
-from runs import Run
+from collections.abc import Callable
+
+from load import RECORD_BYTES
+from runs import LIMIT_MS, Row, Run
 
 ETCD_VERSION = "v3.7.5"
 SECONDS = 4
@@ -19,7 +22,119 @@ TRAFFIC = {
     "import4": (40, "An import on four connections, and ten scans of 4 MB a second"),
     "import1": (40, "The same on one connection"),
 }
+LADDERS = {
+    "memory": "Every folder in memory",
+    "disk": "All ten on one disk",
+    "lan": "The same, with no delays",
+    "etcd": f"etcd {ETCD_VERSION} on that disk, with no delays",
+}
+# Three keepers store all of a record, and seven acceptors a third each.
+STORED_BYTES = RECORD_BYTES * (3 + 7 / 3)
+Figure = Callable[[Row], float]
+
+
+def rows_of(runs: list[Run], part: str, load: str) -> list[Row]:
+    return [row for run in runs if run.part == part for row in run.rows if row.load == load]
+
+
+def each(rows: list[Row], figure: Figure) -> str:
+    return "; ".join(f"{figure(row):,g}".replace("inf", "∞") for row in rows)
+
+
+def span(figures: list[float]) -> str:
+    return " to ".join(f"{figure:,}" for figure in sorted({round(min(figures)), round(max(figures))}))
+
+
+def tails(rows: list[Row]) -> str:
+    failed = [f" ({row.failed_percent:g}%)" * bool(row.failed_percent) for row in rows]
+    return "; ".join(each([row], lambda it: it.p99) + note for row, note in zip(rows, failed, strict=True))
+
+
+def held(rows: list[Row]) -> str:
+    return f"{sum(map(Row.holds, rows))} of {len(rows)}"
+
+
+def table(titles: list[str], lines: list[list[str]]) -> str:
+    rule = ["---", *["--:"] * (len(titles) - 1)]
+    return "\n".join(f"| {' | '.join(line)} |" for line in [titles, rule, *lines])
+
+
+def traffic(runs: list[Run]) -> str:
+    def line(title: str, rows: list[Row], stock: list[Row]) -> list[str]:
+        figures = [span([row.p50 for row in rows]), tails(rows), each(rows, lambda it: it.read_p99), held(rows)]
+        return [title, *figures, span([row.cpu_us for row in rows]), tails(stock), each(stock, lambda it: it.client_late)]
+
+    lines = [line(f"**The peak, for {HOLD_SECONDS} s**", rows_of(runs, "peak", "hold"), [])]
+    lines += [line(title, rows_of(runs, "peak", it), rows_of(runs, "peak", f"{it}/go")) for it, (_, title) in TRAFFIC.items()]
+    on_disk = rows_of(runs, "keeper-on-disk", "peak")
+    lines.append(line(f"The peak over {RECORDS:,} records, with the first leader's folder on the disk too", on_disk, []))
+    return table(["", "median", "p99", "reads' p99", "holds", "CPU, µs", "Go client's p99", "it was late by"], lines)
+
+
+def ladders(runs: list[Run]) -> str:
+    def line(title: str, offered: str, rows: list[Row]) -> list[str]:
+        spans = [span([row.p50 for row in rows]), tails(rows), held(rows), span([row.cpu_us for row in rows])]
+        return [title, offered, each(rows, lambda it: it.done), *spans]
+
+    lines = []
+    for part, title in LADDERS.items():
+        rows = rows_of(runs, part, "zipf")
+        for step, offered in enumerate(sorted({row.offered for row in rows})):
+            lines.append(line("" if step else title, f"{offered:g}", [row for row in rows if row.offered == offered]))
+        for load, what in {"burst": "for 2 s after a pause", "insert": "all new"}.items():
+            if rows := rows_of(runs, part, load):
+                lines.append(line("", f"{rows[0].offered:g}, {what}", rows))
+    return table(["", "thousands offered", "saved", "median", "p99", "holds", "CPU, µs"], lines)
 
 
 def text(runs: list[Run]) -> str:
-    raise NotImplementedError
+    machines = [run.notes for run in runs if run.part == "machine"]
+    commit, cores = machines[0][:2]
+    floor_us, new_mb, over_mb = ([float(notes[at]) for notes in machines] for at in [2, 3, 4])
+    peak, memory = rows_of(runs, "peak", "hold") + rows_of(runs, "peak", "peak"), rows_of(runs, "memory", "zipf")
+    mixed = [row for run in runs if run.part == "peak" for row in run.rows]
+
+    def most_mib(rows: list[Row]) -> str:
+        return f"{max(row.keeper_mib for row in rows):,g} and {max(row.acceptor_mib for row in rows):,g} MiB"
+
+    def thousands_at(megabytes: list[float]) -> str:
+        return span([it * 1000 / STORED_BYTES for it in megabytes])
+
+    return f"""\
+# Performance
+
+`scripts/performance` measured {commit} and made this page from [every run](performance/runs.txt). `scripts/measure` tries one load, and `scripts/cost` says where its time goes.
+[The journal](../journal/other-traffic.md) says what limits each figure.
+
+All ten nodes and the clients share one {cores}-core VM and one disk, with TLS, syncs, the tuning of `blindlog dev` and the `larkspur` delays.
+Each cluster is first loaded with records of 8 KiB, and overwritten until it reclaims space. Load is open-loop. Every answer is checked, and none was wrong.
+
+A cell lists every run, of {SECONDS} s each, or their range. Times are in ms from when a request was due, and are the writes' unless stated. A failed request is infinitely slow,
+and the share that failed is in brackets. A run **holds** if none failed, and p99 is within {LIMIT_MS} ms for writes and for reads. CPU is that of all nodes, for each record saved.
+
+## Larkspur's peak, and other traffic
+
+40,000 records are saved a second, over {PEAK_RECORDS:,}. The seven acceptors share the disk. The keepers' folders are in memory, as if each had a fast disk of its own.
+`blindlog bench` uses 300 connections. The last two columns repeat each load with etcd's stock Go client on 30 (`verify/traffic`), and give the p99 of how late that sent its requests.
+
+{traffic(runs)}
+
+The largest keeper and acceptor took {most_mib(peak)} at the peak, and {most_mib(mixed)} over all these loads.
+
+## The limit
+
+Zipf overwrites of {RECORDS:,} records, at rising rates until one is plainly too much. etcd has five members, so that it too survives two crashes. It has no TLS here, and never compacts.
+
+{ladders(runs)}
+
+## The hardware's limits
+
+| | alone | allows |
+|---|---|---|
+| The delays | 20 ms to a standby and six acceptors | No quicker write |
+| The disk, with ten threads that sync each write | {span(new_mb)} MB/s to new files, and {span(over_mb)} over old ones | {thousands_at(new_mb)} thousand new records a second on ten nodes. Cleaning adds reads and writes. |
+| The CPU | {span(floor_us)} µs a record for AES, TCP and files | The rest of the CPU columns is the program's own. |
+| One core | | In memory, the busiest stage that works in order was at most {max(row.busy_percent for row in memory):g}% busy. |
+
+[Separate machines](separate-machines.md) has figures for real links and larger stores.
+"""

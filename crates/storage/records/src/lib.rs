@@ -271,14 +271,16 @@ impl StateMachine for Records {
     }
 
     fn prepare(&self, commands: &[Bytes], tx: &mut Transaction) -> Result<(), store::Error> {
-        let mut keys = Vec::new();
+        let (mut keys, mut spans) = (Vec::new(), 0);
         for (request, _) in commands.iter().cloned().flat_map(Request::parse) {
-            request.visit_spans(&mut |span| {
-                if keys.len() < PREFETCHED_KEYS_MAX {
-                    keys.push(span.key.clone());
+            for span in request.spans().into_iter().take(PREFETCHED_KEYS_MAX - spans) {
+                spans += 1;
+                match span.end.is_empty() {
+                    true => keys.push(span.key.clone()),
+                    false => Latest::prefetch_range(tx, span.key, span.end)?,
                 }
-            });
-            if keys.len() == PREFETCHED_KEYS_MAX {
+            }
+            if spans == PREFETCHED_KEYS_MAX {
                 break;
             }
         }

@@ -283,6 +283,10 @@ impl Latest {
         tx.prefetch(&row_keys.iter().map(|row_key| &row_key[..]).collect::<Vec<_>>())
     }
 
+    pub fn prefetch_range(tx: &mut Transaction, key: &[u8], range_end: &[u8]) -> Result<(), Error> {
+        latest_keys(key, open_end(range_end)).map_or(Ok(()), |it| tx.prefetch_range(&it.0, &it.1))
+    }
+
     /// In the order of their keys. `range_end` is as in etcd: empty for `key` alone, and a zero
     /// byte for no end.
     pub fn scan<'a>(
@@ -304,9 +308,7 @@ impl Latest {
         from: &[u8],
         to: Option<&[u8]>,
     ) -> impl Iterator<Item = Result<(Bytes, Self), Error>> + use<'a, V> {
-        let (start, end) =
-            (latest_key(from), to.map_or(Buffer::from_slice(&[LATEST + 1]), latest_key));
-        let rows = (start < end).then(|| view.scan(&start, Some(&end)));
+        let rows = latest_keys(from, to).map(|(start, end)| view.scan(&start, Some(&end)));
         rows.into_iter().flatten().map(|found| {
             let (row_key, row) = found?;
             Ok((row_key.slice(1..), Self::decode(&row_key, &row)?))
@@ -511,6 +513,12 @@ fn latest_key(key: &[u8]) -> Buffer {
     let mut row_key = Buffer::from_slice(&[LATEST]);
     row_key.extend_from_slice(&key[..key.len().min(KEY_BYTES_MAX + 1)]);
     row_key
+}
+
+/// `None` if the range is empty.
+fn latest_keys(from: &[u8], to: Option<&[u8]>) -> Option<(Buffer, Buffer)> {
+    let end = to.map_or(Buffer::from_slice(&[LATEST + 1]), latest_key);
+    Some((latest_key(from), end)).filter(|(start, end)| start < end)
 }
 
 pub fn encode(head: &impl Serialize) -> Buffer {

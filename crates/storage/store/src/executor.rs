@@ -10,6 +10,7 @@ use rand::rngs::StdRng;
 
 use crate::draft::Draft;
 use crate::gc::{Chunk, Rewriter, Run};
+use crate::in_flight::Batches;
 use crate::meter::work_of;
 use crate::pass_budget::{PassBudget, Writer};
 use crate::prefetched::Prefetched;
@@ -178,7 +179,7 @@ impl Executor {
     /// Each one executed gets a slot, even if it wrote nothing: it may have read what is not yet
     /// committed. After an error the store is at fault, and runs nothing more.
     pub fn run(&mut self, work: Work) -> Result<Vec<Executed>> {
-        let rows = work.look_up(&*self.machine)?;
+        let rows = work.look_up(&*self.machine, self.in_flight())?;
         Ok(self.run_in_order(work, rows)?.encode())
     }
 
@@ -187,6 +188,10 @@ impl Executor {
         self.reader.shared.check()?;
         let drafts = self.try_run(work, rows);
         self.reader.shared.watch(drafts)
+    }
+
+    pub(crate) fn in_flight(&self) -> Batches {
+        self.tx.in_flight.batches().clone()
     }
 
     /// The positions of the commands that the last run undid because they would have waited for the
@@ -425,10 +430,13 @@ impl Executor {
 }
 
 impl Work {
-    /// The committed rows that its commands will read, as far as memory has them.
-    pub(crate) fn look_up(&self, machine: &dyn StateMachine) -> Result<Prefetched> {
-        let mut tx = Transaction::new(self.committed.clone(), None);
-        tx.wait = Wait::Never;
+    /// The rows that its commands will read, as far as memory has them.
+    pub(crate) fn look_up(
+        &self,
+        machine: &dyn StateMachine,
+        in_flight: Batches,
+    ) -> Result<Prefetched> {
+        let mut tx = Transaction::looking_ahead(self.committed.clone(), in_flight);
         machine.prepare(&self.commands, &mut tx)?;
         Ok(tx.into_prefetched())
     }

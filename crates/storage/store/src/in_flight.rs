@@ -4,6 +4,7 @@
 //! key however many batches there are.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use hashbrown::HashTable;
@@ -17,10 +18,15 @@ use crate::write_set::{Hashed, Pending, WriteSet};
 const IDLE_CAPACITY_MAX: usize = 8192;
 
 pub(crate) struct InFlight {
-    /// The slot of the first batch.
-    start: Slot,
-    batches: VecDeque<Arc<WriteSet>>,
+    batches: Batches,
     last_writes: HashTable<LastWrite>,
+}
+
+/// Those of consecutive slots. They never change, so a clone may be read on another thread.
+#[derive(Clone, Default)]
+pub(crate) struct Batches {
+    start: Slot,
+    sets: VecDeque<Arc<WriteSet>>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -32,37 +38,37 @@ struct LastWrite {
 
 impl InFlight {
     pub fn starting_at(start: Slot) -> Self {
-        Self { start, batches: VecDeque::new(), last_writes: HashTable::new() }
+        Self { batches: Batches { start, sets: VecDeque::new() }, last_writes: HashTable::new() }
     }
 
-    pub fn end(&self) -> Slot {
-        self.start + self.batches.len() as u64
+    pub fn batches(&self) -> &Batches {
+        &self.batches
     }
 
     pub fn push(&mut self, batch: Arc<WriteSet>) {
-        let (slot, Self { start, batches, last_writes }) = (self.end(), self);
+        let (slot, Self { batches, last_writes }) = (self.batches.slots().end, self);
         for (position, write) in batch.writes().iter().enumerate() {
-            let is_same = |it: &LastWrite| {
-                it.hash == write.hash && it.among(*start, batches).is_of(write.hashed())
-            };
+            let is_same =
+                |it: &LastWrite| it.hash == write.hash && it.among(batches).is_of(write.hashed());
             let last = LastWrite { hash: write.hash, slot, position };
             // No key is in a batch twice, so one of this batch is never looked into.
             last_writes
                 .entry(last.hash, |it| it.slot < slot && is_same(it), |it| it.hash)
                 .insert(last);
         }
-        batches.push_back(batch);
+        batches.sets.push_back(batch);
     }
 
     /// Returns the batches, which take a while to drop.
     pub fn forget_below(&mut self, end: Slot) -> Vec<Arc<WriteSet>> {
-        let forgotten = Vec::from_iter(self.batches.drain(..(end - self.start) as usize));
-        self.start = end;
+        let Batches { start, sets } = &mut self.batches;
+        let forgotten = Vec::from_iter(sets.drain(..(end - *start) as usize));
+        *start = end;
         for &hash in forgotten.iter().flat_map(|batch| batch.hashes()) {
             let is_old = |it: &LastWrite| it.hash == hash && it.slot < end;
             _ = self.last_writes.find_entry(hash, is_old).map(|it| it.remove());
         }
-        if self.batches.is_empty() {
+        if sets.is_empty() {
             self.last_writes.shrink_to(IDLE_CAPACITY_MAX, |it| it.hash);
         }
         forgotten
@@ -70,14 +76,22 @@ impl InFlight {
 
     /// The last write to `key`, and its slot.
     pub fn get(&self, key: Hashed) -> Option<(Slot, &Pending)> {
-        let write = |it: &LastWrite| it.among(self.start, &self.batches);
+        let write = |it: &LastWrite| it.among(&self.batches);
         let last =
             self.last_writes.find(key.hash, |it| it.hash == key.hash && write(it).is_of(key));
         last.map(|it| (it.slot, write(it)))
     }
+}
 
-    pub fn layer(&self, range: KeyRange) -> Layer<'_> {
-        let newest_first = self.batches.iter().rev().enumerate();
+impl Batches {
+    pub fn slots(&self) -> Range<Slot> {
+        self.start..self.start + self.sets.len() as u64
+    }
+
+    /// Of the batches from slot `first` on.
+    pub fn layer(&self, first: Slot, range: KeyRange) -> Layer<'_> {
+        let older = (first.max(self.start) - self.start) as usize;
+        let newest_first = self.sets.iter().skip(older).rev().enumerate();
         let by_age = newest_first.map(|(age, it)| it.range(range).map(move |write| (write, age)));
         let is_before =
             |a: &(&Pending, usize), b: &(&Pending, usize)| (&a.0.key, a.1) < (&b.0.key, b.1);
@@ -88,7 +102,7 @@ impl InFlight {
 }
 
 impl LastWrite {
-    fn among(self, start: Slot, batches: &VecDeque<Arc<WriteSet>>) -> &Pending {
-        &batches[(self.slot - start) as usize].writes()[self.position]
+    fn among(self, batches: &Batches) -> &Pending {
+        &batches.sets[(self.slot - batches.start) as usize].writes()[self.position]
     }
 }

@@ -15,6 +15,7 @@ use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 
+use crate::in_flight::Batches;
 use crate::{Executed, Executor, Lack, Progress, Result, Standing, StateMachine, Wanted, Work};
 
 pub struct Pipeline {
@@ -27,6 +28,8 @@ struct Shared {
     progress: Progress,
     busy: meters::Busy,
     in_order: Mutex<InOrder>,
+    /// As the last turn left them.
+    in_flight: Mutex<Batches>,
 }
 
 struct InOrder {
@@ -78,7 +81,13 @@ impl Pipeline {
         let (now, elapsed) = (SystemTime::UNIX_EPOCH, Duration::ZERO);
         let newest = Moment { job: 0, now, elapsed, is_start_known: true };
         let in_order = InOrder { executor: Ok(executor), turns: 0, spent_bytes: 0, newest };
-        let shared = Shared { machine, progress, busy, in_order: Mutex::new(in_order) };
+        let shared = Shared {
+            machine,
+            progress,
+            busy,
+            in_order: Mutex::new(in_order),
+            in_flight: Mutex::default(),
+        };
         Self { shared: Arc::new(shared), newest }
     }
 
@@ -103,7 +112,8 @@ impl Pipeline {
 impl RunJob {
     pub fn run(self) -> Result<Ran> {
         let Self { shared, made, mut work, credit_bytes } = self;
-        let rows = work.look_up(&*shared.machine)?;
+        let in_flight = shared.in_flight.lock().clone();
+        let rows = work.look_up(&*shared.machine, in_flight)?;
 
         let mut guard = shared.in_order.lock();
         let InOrder { executor, turns, spent_bytes, newest } = &mut *guard;
@@ -136,6 +146,7 @@ impl RunJob {
             standing: sound.standing(),
             spent_bytes: *spent_bytes,
         };
+        let _earlier = std::mem::replace(&mut *shared.in_flight.lock(), sound.in_flight());
         parking_lot::MutexGuard::unlock_fair(guard);
 
         Ok(Ran { batches: drafts.encode(), ..ran })

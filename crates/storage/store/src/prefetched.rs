@@ -1,23 +1,52 @@
-//! [`Prefetched`] rows are answers of one snapshot that were asked for ahead of time.
+//! [`Prefetched`] rows and ranges are answers that were asked for ahead of time, beside the executor.
 
 use hashbrown::HashTable;
 
+use crate::in_flight::Batches;
+use crate::merge::{Change, KeyRange};
 use crate::row::{Row, Short};
 use crate::write_set::Hashed;
 
 #[derive(Default)]
-pub(crate) struct Prefetched(HashTable<(u64, Short, Option<Row>)>);
+pub(crate) struct Prefetched {
+    /// As one snapshot has them.
+    rows: HashTable<(u64, Short, Option<Row>)>,
+    /// As they are after that snapshot and `batches`.
+    ranges: HashTable<Range>,
+    /// No slot lies between the snapshot and these.
+    pub batches: Batches,
+}
+
+struct Range {
+    /// Of `from`.
+    hash: u64,
+    from: Short,
+    to: Short,
+    changes: Vec<Change>,
+}
 
 impl Prefetched {
     pub fn reserve(&mut self, rows: usize) {
-        self.0.reserve(rows, |it| it.0);
+        self.rows.reserve(rows, |it| it.0);
     }
 
     pub fn insert(&mut self, Hashed { key, hash }: Hashed, row: Option<Row>) {
-        self.0.entry(hash, |it| *it.1 == *key, |it| it.0).insert((hash, key.into(), row));
+        self.rows.entry(hash, |it| *it.1 == *key, |it| it.0).insert((hash, key.into(), row));
     }
 
     pub fn get(&self, Hashed { key, hash }: Hashed) -> Option<&Option<Row>> {
-        self.0.find(hash, |it| *it.1 == *key).map(|it| &it.2)
+        self.rows.find(hash, |it| *it.1 == *key).map(|it| &it.2)
+    }
+
+    /// It replaces any other range that begins at `from`.
+    pub fn insert_range(&mut self, from: &[u8], to: &[u8], changes: Vec<Change>) {
+        let hash = Hashed::new(from).hash;
+        let range = Range { hash, from: from.into(), to: to.into(), changes };
+        self.ranges.entry(hash, |it| *it.from == *from, |it| it.hash).insert(range);
+    }
+
+    pub fn range(&self, (from, to): KeyRange) -> Option<&[Change]> {
+        let range = self.ranges.find(Hashed::new(from).hash, |it| *it.from == *from)?;
+        (to == Some(&range.to)).then_some(&range.changes)
     }
 }

@@ -14,7 +14,7 @@ use rand::rngs::StdRng;
 use crate::batch::{self, CONFIGURATION_KEY, KEY_BYTES_MAX, Preamble, entry_bytes, write_bytes};
 use crate::draft::Draft;
 use crate::gc::OldRow;
-use crate::in_flight::InFlight;
+use crate::in_flight::{Batches, InFlight};
 use crate::merge::{KeyRange, Layer, merge};
 use crate::meter::{KEY_WORK, LOOKUP_WORK, Meter, Progress, work_of};
 use crate::prefetched::Prefetched;
@@ -32,6 +32,11 @@ const EXPECTED_WRITES_MAX: usize = 8192;
 
 /// Later bodies of the batch stay in its header, so that a share lists a bounded number.
 const VALUES_PER_BATCH_MAX: u32 = 1 << 15;
+
+/// A range with more rows, deleted or not, is not prefetched. Visiting them costs more than finding them.
+const PREFETCHED_RANGE_ROWS_MAX: usize = 64;
+/// Nor is any once a transaction has done the work of visiting so many keys: some 800 ranges, in 10 ms.
+const PREFETCHED_RANGES_KEYS_MAX: usize = 32 << 10;
 
 pub struct Transaction {
     open: WriteSet,
@@ -55,7 +60,7 @@ pub struct Transaction {
     meter: Meter,
     sparse: SparseRanges,
     /// From where `committed` ends up to `slot`.
-    in_flight: InFlight,
+    pub(crate) in_flight: InFlight,
     committed: Snapshot,
     /// Answers from `committed` that were asked for ahead of time.
     prefetched: Prefetched,
@@ -191,6 +196,24 @@ impl Transaction {
                     row => self.prefetched.insert(key, row?),
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// Announces a scan from `from` up to `to`. If the range is short and in memory, the executor then
+    /// searches only the batches that it has sealed since. It changes no answer.
+    pub fn prefetch_range(&mut self, from: &[u8], to: &[u8]) -> Result<()> {
+        let range = (from, Some(to));
+        if self.meter.spent() > work_of(PREFETCHED_RANGES_KEYS_MAX)
+            || self.prefetched.range(range).is_some()
+        {
+            return Ok(());
+        }
+        let changes = self.changes_after(&self.prefetched.batches, range);
+        match changes.take(PREFETCHED_RANGE_ROWS_MAX + 1).collect::<Result<Vec<_>>>() {
+            Ok(changes) if changes.len() > PREFETCHED_RANGE_ROWS_MAX => {}
+            Err(Error::WouldBlock) => {}
+            changes => self.prefetched.insert_range(from, to, changes?),
         }
         Ok(())
     }
@@ -362,6 +385,15 @@ impl Transaction {
             fitting_bytes: usize::MAX,
             wait: Wait::ForDisk,
         }
+    }
+
+    /// For prefetching. `in_flight` are the executor's batches, as they were at some time.
+    pub(crate) fn looking_ahead(committed: Snapshot, in_flight: Batches) -> Self {
+        let mut tx = Self { wait: Wait::Never, ..Self::new(committed, None) };
+        if in_flight.slots().start <= tx.slot {
+            tx.prefetched.batches = in_flight;
+        }
+        tx
     }
 
     pub(crate) fn reporting_to(self, progress: &Progress) -> Self {
@@ -553,6 +585,22 @@ impl Transaction {
         self.meter.charge_returned(self.committed.rows_of(layers))
     }
 
+    /// The committed rows under `batches`, with those that are deleted.
+    fn changes_after<'a>(&'a self, batches: &'a Batches, range: KeyRange) -> Layer<'a> {
+        let applied = self.committed.applied();
+        let (mut layers, unsearched): (Vec<Layer>, _) = match self.prefetched.range(range) {
+            Some(changes) => (
+                vec![Box::new(changes.iter().cloned().map(Ok))],
+                applied.max(self.prefetched.batches.slots().end),
+            ),
+            None => (self.committed.layers(range, self.wait), applied),
+        };
+        layers.insert(0, batches.layer(unsearched, range));
+        // Each batch in flight is searched, now or ahead. If that is too much, the next charge fails too.
+        _ = self.meter.charge((batches.slots().end.max(applied) - applied) * KEY_WORK / 4);
+        Box::new(merge(self.meter.charge_layers(range, layers)))
+    }
+
     /// Which sizes providers may see is for the leader to say, whoever sealed the body.
     fn is_value(&self, body: &Payload) -> bool {
         body.len() >= self.committed.shared.options.separate_value_bytes
@@ -655,11 +703,7 @@ impl Surveyed for Transaction {
     }
 
     fn changes(&self, range: KeyRange) -> Layer<'_> {
-        let mut layers = self.committed.layers(range, self.wait);
-        layers.insert(0, self.in_flight.layer(range));
-        // Each batch in flight is searched. If that is too much, the next charge fails too.
-        _ = self.meter.charge((self.slot - self.committed.applied()) * KEY_WORK / 4);
-        Box::new(merge(self.meter.charge_layers(range, layers)))
+        self.changes_after(self.in_flight.batches(), range)
     }
 }
 

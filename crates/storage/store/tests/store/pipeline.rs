@@ -44,7 +44,9 @@ fn a_run_sees_all_earlier_turns_whatever_snapshot_it_looked_its_rows_up_in() {
         while out.len() < 3 {
             let [read, written] = [(); 2].map(|()| rng.random_range(0..6).to_string());
             let write = if rng.random_bool(0.8) { put(written, turn) } else { delete(written) };
-            let steps = vec![Step::Get(read.into()), write, Step::Scan(b"2".into(), None)];
+            let scans =
+                [None, Some(b"4"), Some(b"5")].map(|to| Step::Scan(b"2".into(), to.map(Vec::from)));
+            let steps = [&[Step::Get(read.into()), write][..], &scans].concat();
             out.push_back((pipeline.job(rig.work(vec![encode(&steps)]), u64::MAX), steps));
         }
         let (job, steps) = out.remove(rng.random_range(0..3)).unwrap();

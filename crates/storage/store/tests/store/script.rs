@@ -51,6 +51,11 @@ impl StateMachine for Script {
     fn prepare(&self, commands: &[Bytes], tx: &mut Transaction) -> Result<()> {
         let Some(last) = commands.last() else { return Ok(()) };
         let steps = postcard::from_bytes::<Vec<Step>>(last).unwrap();
+        for step in &steps {
+            if let Step::Scan(from, Some(to)) = step {
+                tx.prefetch_range(from, to)?;
+            }
+        }
         let keys = steps.iter().filter_map(|step| match step {
             Step::Get(key) | Step::Delete(key) | Step::Put { key, .. } => Some(&key[..]),
             Step::Scan(..) | Step::Discard | Step::BeginPass(_) => None,

@@ -17,7 +17,8 @@ use bytes::Bytes;
 use clap::Parser;
 use config::Tuning;
 use dealing::{Entry, Seed};
-use etcd_proto::{PutRequest, RangeRequest};
+use etcd_proto::request_op::Request as Operation;
+use etcd_proto::{DeleteRangeRequest, PutRequest, RangeRequest, RequestOp, TxnRequest};
 use paxos::{ClusterId, ShardId, Tag};
 use rand::RngExt;
 use rand_distr::Zipf;
@@ -45,6 +46,9 @@ struct Args {
     keys: u64,
     #[arg(long)]
     puts: u64,
+    /// Transactions that follow them. Each counts and deletes a range of two records, and puts two.
+    #[arg(long, default_value_t = 0)]
+    replaces: u64,
     #[arg(long, default_value_t = 8192)]
     value_bytes: usize,
     /// The exponent of Zipf's law over patients. Zero is uniform.
@@ -80,9 +84,16 @@ struct Leader<'a> {
 }
 
 impl Leader<'_> {
-    fn write(&mut self, name: &str, puts: u64, mut record: impl FnMut(u64) -> u64) -> Result<()> {
+    fn write(
+        &mut self,
+        name: &str,
+        puts: u64,
+        mut request: impl FnMut(u64) -> Request,
+    ) -> Result<()> {
+        if puts == 0 {
+            return Ok(());
+        }
         let [mut cleaning, mut executing, mut applying] = [const { Vec::new() }; 3];
-        let value = Bytes::from(vec![7; self.args.value_bytes]);
         let value_bytes_min = Tuning::default().separate_value_bytes;
         let sealing = Sealing { sealer: Default::default(), value_bytes_min };
         let elsewhere = || cpu(ClockId::ProcessCPUTime).saturating_sub(cpu(ClockId::ThreadCPUTime));
@@ -107,10 +118,7 @@ impl Leader<'_> {
                 thread::sleep(Duration::from_millis(1));
             }
             let commands = (done..done + count).map(|put| {
-                let (key, value) = (self.args.key(record(put)).into(), value.clone());
-                let (put, mut command) =
-                    (PutRequest { key, value, ..Default::default() }, Vec::new());
-                let put = Request::Put(put);
+                let (put, mut command) = (request(put), Vec::new());
                 if self.args.request_ids {
                     let id = rand::random::<[u8; 16]>();
                     let id = RequestId::new(("clinic", ClientId(0)), &id, &put, &[]);
@@ -258,6 +266,30 @@ fn load(args: &Args, options: &Options, retention: Retention) -> Result<()> {
         let patient = rng.sample(patients) as u64 - 1;
         patient * RECORDS_PER_PATIENT + rng.random_range(0..RECORDS_PER_PATIENT)
     };
+    let value = Bytes::from(vec![7; args.value_bytes]);
+    let put = |record| PutRequest {
+        key: args.key(record).into(),
+        value: value.clone(),
+        ..Default::default()
+    };
+    let replace = |record: u64| {
+        let first = record - (record % RECORDS_PER_PATIENT).saturating_sub(5);
+        let [key, range_end] = [first + 2, first + 4].map(|it| args.key(it).into());
+        let count = RangeRequest {
+            key: Bytes::clone(&key),
+            range_end: range_end.clone(),
+            count_only: true,
+            ..Default::default()
+        };
+        let steps = [
+            Operation::RequestRange(count),
+            Operation::RequestDeleteRange(DeleteRangeRequest { key, range_end, prev_kv: false }),
+            Operation::RequestPut(put(first)),
+            Operation::RequestPut(put(first + 1)),
+        ];
+        let success = steps.map(|it| RequestOp { request: Some(it) }).into();
+        Request::Txn(TxnRequest { success, ..Default::default() })
+    };
     thread::scope(|scope| {
         scope.spawn(|| {
             let (mut counted, mut ticked) = (Duration::ZERO, Instant::now());
@@ -270,8 +302,12 @@ fn load(args: &Args, options: &Options, retention: Retention) -> Result<()> {
                 }
             }
         });
-        let written = leader.write("insert", args.keys - args.loaded, |put| args.loaded + put);
-        let written = written.and_then(|()| leader.write("overwrite", args.puts, |_| popular()));
+        let written = leader
+            .write("insert", args.keys - args.loaded, |it| Request::Put(put(args.loaded + it)));
+        let written = written
+            .and_then(|()| leader.write("overwrite", args.puts, |_| Request::Put(put(popular()))));
+        let written =
+            written.and_then(|()| leader.write("replace", args.replaces, |_| replace(popular())));
         done.store(true, Relaxed);
         written
     })?;

@@ -88,6 +88,13 @@ impl Batches {
         self.start..self.start + self.sets.len() as u64
     }
 
+    /// None unless it has them all.
+    pub fn of(&self, slots: Range<Slot>) -> Option<impl Iterator<Item = &WriteSet>> {
+        let (start, count) = (self.start, slots.end - slots.start);
+        let own = self.sets.iter().zip(0..).filter(move |(_, at)| slots.contains(&(start + *at)));
+        (own.clone().count() as u64 == count).then(|| own.map(|(set, _)| &**set))
+    }
+
     /// Of the batches from slot `first` on.
     pub fn layer(&self, first: Slot, range: KeyRange) -> Layer<'_> {
         let older = (first.max(self.start) - self.start) as usize;

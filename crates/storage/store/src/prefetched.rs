@@ -1,11 +1,12 @@
 //! [`Prefetched`] rows and ranges are answers that were asked for ahead of time, beside the executor.
 
 use hashbrown::HashTable;
+use paxos::Slot;
 
 use crate::in_flight::Batches;
 use crate::merge::{Change, KeyRange};
 use crate::row::{Row, Short};
-use crate::write_set::Hashed;
+use crate::write_set::{Hashed, WriteSet};
 
 #[derive(Default)]
 pub(crate) struct Prefetched {
@@ -36,6 +37,16 @@ impl Prefetched {
 
     pub fn get(&self, Hashed { key, hash }: Hashed) -> Option<&Option<Row>> {
         self.rows.find(hash, |it| *it.1 == *key).map(|it| &it.2)
+    }
+
+    /// Moves on to a snapshot that has applied `slots` too, by forgetting the rows that they wrote.
+    /// False if it does not know which those are.
+    pub fn advance(&mut self, slots: std::ops::Range<Slot>) -> bool {
+        let Some(batches) = self.batches.of(slots) else { return false };
+        for write in batches.flat_map(WriteSet::writes) {
+            _ = self.rows.find_entry(write.hash, |it| it.1 == write.key).map(|it| it.remove());
+        }
+        true
     }
 
     /// It replaces any other range that begins at `from`.

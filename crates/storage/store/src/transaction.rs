@@ -406,15 +406,18 @@ impl Transaction {
     }
 
     /// Moves onto `snapshot`, which `rows` are from, and forgets the batches that it shows. If it has
-    /// a newer one already, those rows may be stale.
+    /// a newer one already, it keeps that, and only the rows that still hold there.
     pub(crate) fn refresh(
         &mut self,
         (mut snapshot, mut rows): (Snapshot, Prefetched),
         now: SystemTime,
         low_on_space: bool,
     ) -> Leftovers {
-        if snapshot.applied() >= self.committed.applied() {
+        let looked_up_at = snapshot.applied();
+        if looked_up_at >= self.committed.applied() {
             mem::swap(&mut self.committed, &mut snapshot);
+        }
+        if rows.advance(looked_up_at..self.committed.applied()) {
             mem::swap(&mut self.prefetched, &mut rows);
         }
         let batches = self.in_flight.forget_below(self.committed.applied());

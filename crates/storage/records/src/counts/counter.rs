@@ -40,9 +40,14 @@ impl<'a, V: View> Counter<'a, V> {
         let Some((counts, committed)) = self.counts() else {
             return self.scan(&from, to, self.revision);
         };
-        // A range within one bucket needs no counts, and so no correction either.
-        let first = self.stretch(counts, (&from, to), committed, |_| true)?;
-        if first.count.is_none() && !ends_by(first.end.as_ref(), to) {
+        // A range that covers no whole bucket needs no counts, and so no correction either.
+        let mut last = self.stretch(counts, (&from, to), committed, |_| true)?;
+        if let Stretch { count: None, end: Some(fence), .. } = &last
+            && ends_by(Some(fence), to)
+        {
+            last = self.stretch(counts, (fence, to), committed, |_| true)?;
+        }
+        if last.count.is_none() && !ends_by(last.end.as_ref(), to) {
             return self.scan(&from, to, self.revision);
         }
         let mut count = self.gains_after(committed, &from, to)?.iter().sum();

@@ -61,3 +61,18 @@ impl Prefetched {
         (to == Some(&range.to)).then_some(&range.changes)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::in_flight::InFlight;
+
+    #[test]
+    fn nothing_is_kept_across_a_batch_that_was_not_seen() {
+        let mut in_flight = InFlight::starting_at(Slot(5));
+        in_flight.push(Default::default());
+        let mut rows = Prefetched { batches: in_flight.batches().clone(), ..Default::default() };
+        let is_kept = [5..6, 9..9, 5..7, 4..6].map(|it| rows.advance(Slot(it.start)..Slot(it.end)));
+        assert_eq!(is_kept, [true, true, false, false]);
+    }
+}

@@ -56,6 +56,7 @@ pub struct RunJob {
     shared: Arc<Shared>,
     made: Moment,
     work: Work,
+    in_flight: Batches,
     credit_bytes: u64,
 }
 
@@ -105,14 +106,14 @@ impl Pipeline {
             elapsed: self.newest.elapsed.saturating_add(work.since_last_run.unwrap_or_default()),
             is_start_known: self.newest.is_start_known && work.since_last_run.is_some(),
         };
-        RunJob { shared: self.shared.clone(), made: self.newest, work, credit_bytes }
+        let in_flight = self.shared.in_flight.lock().clone();
+        RunJob { shared: self.shared.clone(), made: self.newest, work, in_flight, credit_bytes }
     }
 }
 
 impl RunJob {
     pub fn run(self) -> Result<Ran> {
-        let Self { shared, made, mut work, credit_bytes } = self;
-        let in_flight = shared.in_flight.lock().clone();
+        let Self { shared, made, mut work, in_flight, credit_bytes } = self;
         let rows = work.look_up(&*shared.machine, in_flight)?;
 
         let mut guard = shared.in_order.lock();

@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import os
 import re
 import subprocess
 import tomllib
@@ -85,3 +86,22 @@ def system_calls_per_second(pids: list[int], seconds: float) -> float:
     if perf.returncode:
         raise SystemExit(f"cannot count system calls (--no-system-calls leaves them out): {perf.stderr}")
     return int(perf.stderr.split(",")[0]) / seconds
+
+
+def thread_micros(pids: dict[str, int]) -> collections.Counter[str]:
+    """The CPU time of each thread, as "PROCESS NAME ID"."""
+    micros: collections.Counter[str] = collections.Counter()
+    for process, pid in pids.items():
+        with contextlib.suppress(OSError):
+            for task in Path(f"/proc/{pid}/task").iterdir():
+                with contextlib.suppress(OSError):
+                    name = f"{process} {(task / 'comm').read_text().strip()} {task.name}"
+                    micros[name] = int((task / "schedstat").read_text().split()[0]) // 1000
+    return micros
+
+
+def machine_micros() -> collections.Counter[str]:
+    """The time of all cores, by what they did."""
+    user, nice, system, idle, waiting, hard, soft, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
+    ticks = {"user": user + nice, "kernel": system + hard + soft, "idle": idle + waiting, "stolen": stolen}
+    return collections.Counter({state: count * 1_000_000 // os.sysconf("SC_CLK_TCK") for state, count in ticks.items()})

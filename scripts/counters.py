@@ -89,14 +89,15 @@ def system_calls_per_second(pids: list[int], seconds: float) -> float:
 
 
 def thread_micros(pids: dict[str, int]) -> collections.Counter[str]:
-    """The CPU time of each thread, as "PROCESS NAME ID"."""
+    """The CPU time of each thread, as "PROCESS NAME ID", and as "waiting" the time that all waited for a core."""
     micros: collections.Counter[str] = collections.Counter()
     for process, pid in pids.items():
         with contextlib.suppress(OSError):
             for task in Path(f"/proc/{pid}/task").iterdir():
                 with contextlib.suppress(OSError):
                     name = f"{process} {(task / 'comm').read_text().strip()} {task.name}"
-                    micros[name] = int((task / "schedstat").read_text().split()[0]) // 1000
+                    ran, waited, _ = map(int, (task / "schedstat").read_text().split())
+                    micros.update({name: ran // 1000, "waiting": waited // 1000})
     return micros
 
 

@@ -287,7 +287,8 @@ impl File for RealFile {
         };
         let skipped = offset as usize % BLOCK_BYTES;
         let whole_bytes = (skipped + length).next_multiple_of(BLOCK_BYTES);
-        let mut bytes = vec![0; whole_bytes + BLOCK_BYTES];
+        // Not zeros, which the allocator makes by giving the pages back and faulting them in again.
+        let mut bytes = vec![0xff; whole_bytes + BLOCK_BYTES];
         let start = bytes.as_ptr().align_offset(BLOCK_BYTES);
         let found = direct.read_at(&mut bytes[start..][..whole_bytes], offset - skipped as u64)?;
         bytes.truncate(start + found.clamp(skipped, skipped + length));

@@ -14,7 +14,7 @@ use crate::{Plan, Say};
 const ORIGIN: &str = "restore of backup";
 /// Small packs are loaded together, up to this size.
 const BATCH_BYTES: usize = 16 << 20;
-const BATCHES_AT_ONCE: usize = 4;
+const BATCHES_AT_ONCE: usize = 12;
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Returns the number of records, and the revision from which every shard goes on.

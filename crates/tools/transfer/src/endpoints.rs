@@ -42,7 +42,9 @@ pub(crate) struct Endpoints {
 
 struct Member {
     address: String,
-    channel: Channel,
+    endpoint: Endpoint,
+    channels: Vec<Channel>,
+    turn: AtomicUsize,
     avoided_until: Mutex<Instant>,
 }
 
@@ -84,6 +86,14 @@ impl Endpoints {
         Self::new(&Vec::from_iter(keepers), Some(&Tls::of(cluster)))
     }
 
+    /// Spreads each member's calls over so many connections.
+    pub fn with_connections(mut self, count: usize) -> Self {
+        for Member { endpoint, channels, .. } in &mut self.members {
+            channels.resize_with(count, || endpoint.connect_lazy());
+        }
+        self
+    }
+
     /// `call` must be safe to repeat. The error holds its last [`Status`].
     pub async fn call<T, F>(&self, call: impl Fn(Channel) -> F) -> Result<T>
     where
@@ -92,7 +102,7 @@ impl Endpoints {
         let (began, mut pause, mut tries) = (Instant::now(), PAUSE_MIN, 0);
         loop {
             let member = self.next_member();
-            let status = match timeout(CALL_TIMEOUT, call(member.channel.clone())).await {
+            let status = match timeout(CALL_TIMEOUT, call(member.channel())).await {
                 Ok(Ok(answer)) => {
                     self.has_answered.store(true, Relaxed);
                     return Ok(answer);
@@ -118,10 +128,9 @@ impl Endpoints {
         &self,
         call: impl AsyncFnOnce(Channel) -> Result<T, Status>,
     ) -> Result<T> {
-        let Member { address, channel, .. } = self.next_member();
-        Ok(call(channel.clone())
-            .await
-            .map_err(|status| Failed { address: address.clone(), status })?)
+        let member = self.next_member();
+        let failed = |status| Failed { address: member.address.clone(), status };
+        Ok(call(member.channel()).await.map_err(failed)?)
     }
 
     fn next_member(&self) -> &Member {
@@ -157,7 +166,12 @@ impl Member {
                 .context("cannot use the certificates")?;
         }
         let avoided_until = Mutex::new(Instant::now());
-        Ok(Self { address, channel: endpoint.connect_lazy(), avoided_until })
+        let channels = vec![endpoint.connect_lazy()];
+        Ok(Self { address, endpoint, channels, turn: AtomicUsize::new(0), avoided_until })
+    }
+
+    fn channel(&self) -> Channel {
+        self.channels[self.turn.fetch_add(1, Relaxed) % self.channels.len()].clone()
     }
 }
 

@@ -22,8 +22,8 @@ use crate::source::{ZERO, range};
 use crate::{KeyValue, Leases, LoadState, Rows, Target, bytes_of, one_by_one};
 
 const STEP_BYTES: usize = 512 << 10;
-/// 16 MiB, which is 320 MB/s if a commit takes 50 ms.
-const STEPS_AT_ONCE: usize = 32;
+/// 64 MiB, which is 670 MB/s if a commit takes 100 ms.
+const STEPS_AT_ONCE: usize = 128;
 /// They may overtake each other. So many hold 300,000 calls, which `audit` can still sort.
 const TRAIL_STEPS_AT_ONCE: usize = 8;
 /// Past this, all are forgotten, and marked again as they are needed.

@@ -19,6 +19,8 @@ use crate::{KeyValue, Load, LoadState, Phase};
 /// The origin of the empty load that opens a cleared shard. Under the removed load's own origin, an
 /// interrupted one would pass for that load with all its records in.
 const REMOVAL: &str = "removal";
+/// To each keeper, which works on 8 MiB of large messages from one connection at a time.
+const CONNECTIONS: usize = 4;
 
 #[derive(Clone)]
 pub struct Target {
@@ -30,7 +32,9 @@ pub struct Target {
 
 impl Target {
     pub fn connect(cluster: &Cluster) -> Result<Self> {
-        let shards = cluster.shards().iter().map(|shard| Endpoints::of_shard(cluster, shard));
+        let count = CONNECTIONS.div_ceil(cluster.shards().len());
+        let connect = |shard| Ok(Endpoints::of_shard(cluster, shard)?.with_connections(count));
+        let shards = cluster.shards().iter().map(connect);
         let (shard_map, partitioning) = (ShardMap::load(cluster)?, cluster.partitioning.clone());
         Ok(Self { shards: shards.collect::<Result<_>>()?, shard_map, partitioning })
     }

@@ -124,7 +124,7 @@ impl Ledger {
         let Extent { end, link: previous, newest_ms, served_ms, .. } = extent;
         let head = encode(&Head { previous, label, newest_ms, served_ms });
         for (kind, head, body) in [(APPEND, &head[..], page), (FILTER, &[], filter)] {
-            if !(head.is_empty() && body.is_empty()) {
+            if !body.is_empty() {
                 let (key, body) = (row_key(kind, end), command.slice_ref(body));
                 let is_small =
                     body.len() <= INLINE_PAGE_BYTES_MAX && extent.bytes <= INLINE_TRAIL_BYTES_MAX;

@@ -67,7 +67,6 @@ impl Page {
 }
 
 impl Label {
-    /// Without `page`, it stores one that searches report as lost.
     pub fn command(&self, filter: &[u8], page: &[u8]) -> Vec<u8> {
         [&encode(&(APPEND, self, filter)), page].concat()
     }

@@ -113,7 +113,7 @@ impl Search {
                 let time_ms = extent.newest_ms;
                 let lost = Label { times_ms: 0..=time_ms, page: Digest::default(), filter: None };
                 walk.found.copies.retain(|it| it.number < number);
-                walk.copy(&lost, &[], &[]);
+                walk.copy(&lost, &[], b"has another digest");
                 return Ok(Found { is_broken: true, ..walk.found });
             }
             (walk.found.next, walk.found.link) = (number + 1, link);

@@ -126,3 +126,21 @@ fn any_page_that_is_removed_or_replaced_is_noticed() {
         }
     }
 }
+
+#[test]
+fn a_copy_has_every_call_and_still_shows_a_page_that_was_altered() {
+    let (mut rig, mut altered) = (Rig::new(FOREVER), page(0..10).to_vec());
+    *altered.last_mut().unwrap() ^= 1;
+    filled(&mut rig);
+    rig.execute(vec![altered.into()]);
+    rig.commit();
+    let copies = search(&rig.reader.snapshot(), Query::to(trail::Purpose::Copy)).copies;
+
+    let mut other = Rig::new(FOREVER);
+    let outcomes = other.execute(copies.into_iter().map(|it| it.command).collect());
+    assert!(outcomes.iter().all(Result::is_ok));
+    other.commit();
+    let [found, right] = [other, rig].map(|it| search(&it.reader.snapshot(), Query::default()));
+    assert_eq!((found.pages.len(), found.next, found.is_broken), (10, 10, true));
+    assert!(found.pages.iter().zip(&right.pages).all(|(a, b)| a.sheets == b.sheets));
+}

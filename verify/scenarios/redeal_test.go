@@ -64,17 +64,20 @@ func (records archive) requireAt(t *trial.Trial, keeper *cluster.Node) {
 }
 
 // awaitMidPass waits until `status` shows that shard 0's pass has moved some slots, and not most.
-func awaitMidPass(t *trial.Trial, what string) {
+// It returns that shard's leader, since the pass may be over by the time a second `status` has answered.
+func awaitMidPass(t *trial.Trial, what string) (leader *cluster.Node) {
 	t.Eventually(func() error {
 		shards, err := t.Shards()
 		t.Must(err)
 		percent := 0
-		if _, _ = fmt.Sscanf(shards[0].Pass, "dealing every "+what+" afresh, %d%%", &percent); percent < 1 || percent > 80 {
+		if _, _ = fmt.Sscanf(shards[0].Pass, "dealing every "+what+" afresh, %d%%", &percent); percent < 1 || percent > 80 || shards[0].Leader == "" {
 			return fmt.Errorf("status says %q of the pass", shards[0].Pass)
 		}
 		t.Note("%s", shards[0].Pass)
+		leader = t.Named(shards[0].Leader)
 		return nil
 	})
+	return leader
 }
 
 func operatorSaid(t *trial.Trial, words string) bool {
@@ -122,8 +125,7 @@ func TestRedealLetsAShareNumberMove(t *testing.T) {
 		before := sampleShares(t, fifth)
 
 		t.Must(t.BeginOperating("redeal"))
-		awaitMidPass(t, "record")
-		victims := cluster.Nodes{t.Leader(), t.Operator, acceptor(t, 1)}
+		victims := cluster.Nodes{awaitMidPass(t, "record"), t.Operator, acceptor(t, 1)}
 		t.Inflict(trial.Kill, victims)
 		t.Revive(cluster.Nodes{t.Operator})
 		t.ExpectService(t.Keepers().Except(victims...))

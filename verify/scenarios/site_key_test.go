@@ -116,8 +116,7 @@ func TestSiteKeyIsAddedWhileItsLeaderDies(t *testing.T) {
 		t.Require(opens(t, stillCopies(t, providers)), "the key is needed before %v has it", late)
 
 		key.giveTo(t, late)
-		awaitMidPass(t, "header")
-		leader := cluster.Nodes{t.Leader()}
+		leader := cluster.Nodes{awaitMidPass(t, "header")}
 		t.Inflict(trial.Kill, leader.And(t.Operator))
 		t.ExpectService(t.Keepers().Except(leader...))
 		t.Must(t.Operate("site-key", "wait"))

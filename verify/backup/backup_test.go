@@ -261,6 +261,9 @@ func TestATimeInTheMiddleOfALargeDeleteHasAllOfItsRangeOrNone(t *testing.T) {
 	s.admit(0, 1)
 	right, following := s.records("patient/"), v.backUp(s, "--follow")
 	following.says("Following")
+	nightly := newVault(t)
+	nightly.backUp(s).succeeds(upToDate)
+	before := time.Now().Format(time.RFC3339Nano)
 	ctx, cancel := context.WithCancel(t.Context())
 	pieces := s.client.Watch(ctx, "long/", clientv3.WithPrefix(), clientv3.WithRev(right[0].ModRevision))
 	go func() {
@@ -282,6 +285,8 @@ func TestATimeInTheMiddleOfALargeDeleteHasAllOfItsRangeOrNone(t *testing.T) {
 	cancel()
 	following.kill()
 	v.backUp(s).succeeds(upToDate)
+	nightly.backUp(s).succeeds(upToDate)
+	nightly.restore(s, "--prefix=long/", "--at", before).succeeds("700 brought back")
 
 	s.loseAllData()
 	t.Log(v.restore(s, "--at", at).succeeds("open to clients"))

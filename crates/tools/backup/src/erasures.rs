@@ -10,6 +10,7 @@ use bytes::Bytes;
 use config::Cluster;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use transfer::Source;
 
@@ -71,11 +72,15 @@ impl Plan {
     }
 
     /// Repeats the erasures in a cluster that is empty, so that no older backup undoes them there.
+    /// One that has not reached every shard is left out, since some of its records are restored.
     pub(crate) async fn hand_down_erasures(&self, cluster: &Cluster) -> Result<()> {
+        let reached = self.erasures.iter().map(|it| it.id).counts();
+        let is_whole = |it: &&Erasure| reached[&it.id] >= self.shards.len();
         let repeat = async |shard: Source| {
             let mut known =
                 HashSet::<_>::from_iter(shard.await_erasures(0).await?.iter().map(|it| it.id));
-            let lacking = stream::iter(self.erasures.iter().filter(|it| known.insert(it.id)));
+            let lacking =
+                stream::iter(self.erasures.iter().filter(|it| is_whole(it) && known.insert(it.id)));
             let begun = lacking.map(|it| shard.begin_erasure(it.id, &it.prefix));
             begun.buffered(ERASURES_AT_ONCE).try_collect::<Vec<_>>().await?;
             shard.await_erasures(0).await

@@ -21,7 +21,7 @@ use store::{Error, Meter, Metered, Payload, View};
 use crate::clock::Clock;
 use crate::response::{self, EVENTS, header, key_value};
 use crate::rows::{Counters, Facts, Latest, Record, Stamp, Version};
-use crate::{Budget, Failure, Rejection, check_range, deletion};
+use crate::{Budget, Failure, check_range, deletion};
 pub use encoded::EncodedPage;
 use erased::Erased;
 pub use erased::MISSED_ERASURE;
@@ -196,7 +196,7 @@ fn visit_page(
     recent: Option<&Recent>,
     watch: &WatchCreateRequest,
     page_bytes: usize,
-    visit: &mut dyn FnMut(Event) -> Result<(), Rejection>,
+    visit: &mut dyn FnMut(Event) -> Result<(), Failure>,
 ) -> Result<WatchResponse, Failure> {
     check_branches(view, watch)?;
     let counters = Counters::for_client(view)?;
@@ -220,8 +220,11 @@ fn visit_page(
         return Ok(compacted(&counters, counters.compacted));
     };
     let visit = &mut |event: Event| {
-        let revision = event.kv.as_ref().map_or(0, |it| it.mod_revision);
-        while let Some(range) = ranges.next_if(|it| it.mod_revision <= revision) {
+        let (revision, date) =
+            event.kv.as_ref().map_or((0, 0), |it| (it.mod_revision, it.written_before));
+        while let Some(mut range) = ranges.next_if(|it| it.mod_revision <= revision) {
+            // Without a date, it would count from the change before it, however long ago that was.
+            range.written_before = if date > 0 { date } else { next_date(view, revision)? };
             if is_in_range(&range.key, watch) {
                 visit(Event { r#type: EventType::Delete.into(), kv: Some(range), prev_kv: None })?;
             }
@@ -247,6 +250,13 @@ fn visit_page(
     page.fill(first.into_iter().map(Ok).chain(changes), counters.revision)
 }
 
+/// The second before which the first change from `revision` on was written. A stand-in has none itself.
+fn next_date(view: &impl View, revision: i64) -> Result<u64, Error> {
+    let next = Version::scan(view, Stamp { revision, change: 0 }).next().transpose()?;
+    let reading_at = Clock::readings(view)?;
+    Ok(next.map_or(0, |(.., version)| reading_at(version.written_at_seconds) + 1))
+}
+
 /// As [`PAGE_BYTES`] counts it.
 fn event_bytes(event: &Event) -> usize {
     size_of::<Event>() + event.encoded_len()
@@ -258,7 +268,7 @@ struct Page<'a, V> {
     erased: Erased,
     compacted: i64,
     page_bytes: usize,
-    visit: &'a mut dyn FnMut(Event) -> Result<(), Rejection>,
+    visit: &'a mut dyn FnMut(Event) -> Result<(), Failure>,
 }
 
 impl<V: View> Page<'_, V> {

@@ -44,8 +44,9 @@ fn no_part_of_a_large_delete_shows_and_any_leader_finishes_it() {
         let watch = WatchCreateRequest { last_revision, ..watch("\0", "\0", start_revision) };
         let page = page(&rig.reader.snapshot(), None, &watch, 1, UNLIMITED).unwrap();
         let told = page.events.into_iter().flat_map(|it| it.kv);
-        let ranges = told.map(|it| (it.key, it.range_end, it.mod_revision));
-        Vec::from_iter(ranges.filter(|it| !it.1.is_empty()))
+        let ranges = Vec::from_iter(told.filter(|it| !it.range_end.is_empty()));
+        assert!(ranges.iter().all(|it| it.written_before > 0));
+        Vec::from_iter(ranges.into_iter().map(|it| (it.key, it.range_end, it.mod_revision)))
     };
     assert_eq!(ranges_told(before + 1, i64::MAX), [(bytes("l"), bytes("m"), before + 1)]);
     assert_eq!([ranges_told(before + 2, i64::MAX), ranges_told(before + 1, 0)], [[], []]);

@@ -57,3 +57,21 @@ the buckets at the start, and is exact because nothing else can change the range
 
 The answer's revision was at first that of a read which waited for the range. An independent check showed that a put could get in before that read, so that
 the range was not empty at the delete's own revision, and a watch from the next one missed the put. The last piece's revision is now kept in a row.
+
+### Who could still see half of one
+
+| reader | what it saw | now |
+|---|---|---|
+| A range at a revision between the pieces. With etcd, one undoes a delete by reading at its revision less one. | Only the records of the last piece, and no error | Refused, with the revisions before and after |
+| A lease's list of keys, during the delete | Those that no piece had reached | None of the range's keys |
+| A watcher | Each delete once and in order, over many revisions | The same. A mirror holds a part of the range until the last piece arrives. |
+
+Two other answers to the first were weighed. If such a read showed the whole range, a watch from the next revision would miss the earlier pieces for good.
+If it showed an empty range, the undo would find nothing, in silence. So it is refused, but only if it would lack a record: a watcher can still read a key just before its own delete.
+For that the range stays stored until the sweep has passed it. A read at a past revision pays one more lookup.
+
+### A second look at the delay
+
+The same test on three cores, under a profiler, at a load of over 100, gave other clients 372 to 569 ms beside 32 MiB, and 1,290 ms beside a delete of 200,000.
+The executor had 13% of all samples, and its largest item was copying, with a sixth of that. So no one step can be cured. A lower limit for one revision would bound the delay of deletes,
+but 0.1.0 gave 200,000 keys one revision, and programs may rely on that. Both stay as they were.

@@ -34,9 +34,9 @@ Nor does the pass wait if room is short, so no client waits for a standby, and t
 It also moved where a pass ends in the simulator's scripts. In `a_leader_whose_fifth_acceptor_is_full_is_replaced` the acceptor could then free a file, and was not full.
 That script now takes what is freed as well, and passes with and without the fix.
 
-## What is still open
+## A third cause: the new leader had no tail
 
-**How it shows.** At a keeper that is no member of the shard, a change of leader can cancel a connected watch as compacted, even one on a key that nobody writes.
+**How it shows.** At a keeper that is no member of the shard, a change of leader could cancel a connected watch as compacted, even one on a key that nobody writes.
 It takes a history of some tens of milliseconds, as when a client compacts at or near its last put. Watches at standbys were not cancelled. The error is true, and no event is skipped in silence.
 
 **Who found it.** A tester of the client API.
@@ -44,8 +44,11 @@ It takes a history of some tens of milliseconds, as when a client compacts at or
 **Cause.** A forwarded watch is served from the leader's tail, and a tail runs only where somebody watches. The new leader starts one at its present revision (`Local::confirm` in `etcd-api/src/watch/source.rs`).
 So the revisions since the watch last heard from the old leader must come from history.
 
-**The fix would be** for the forwarding keeper to keep a tail running at every member of the shard while it has watches, by asking each every few seconds.
-It has not been tried. Questions go only to the leader now, so it needs a new way to ask standbys, and each of them would read every batch and hold up to 64 MiB more for each shard.
-It was found too late to test such a change, and the bug gives no wrong answer.
+**Fix.** While a keeper forwards watches of a shard, it asks every member once a second to begin an empty one (`Source::renew_tails`). That keeps each member's tail running, and needs no new message.
 
-**Test.** `TestAForwardedWatchThatKeepsUpOutlivesAChangeOfLeader`, which is expected to fail at times.
+**Cost.** Standbys then read each batch and hold up to 64 MiB of it, as they would for a watch of their own. Each confirms one read a second for each such keeper. This was not timed.
+Holding the sweep back for some seconds would have cost nothing there, but would have delayed every Compact, and would not have covered a short `history_bytes`.
+
+**Test.** `TestAForwardedWatchThatKeepsUpOutlivesAChangeOfLeader`, six at a time on three crowded cores, failed 18 times of 18 before, and passed 60 of 60 after.
+
+**What is left.** A tail ends if its keeper can confirm nothing for 2 s. After an election that takes longer, any watch needs history, forwarded or not.

@@ -43,19 +43,16 @@ The first fix left these refused below their limits.
 **Cost.** Only requests that were refused before pay. Keys that are sorted by value read all values of their range once for each 256 MiB of values that belong to the keys returned (48 MiB at a keeper that is no member), so the time grows with the square of the size.
 That stops when the client gives up. In a write it counts as work. A range over shards whose limit is too high is refused only after it has read that much from each shard. Keepers have one more question for each other.
 
-## What is still open
+## Keys of several shards, sorted by value
 
-A `keys_only` range that spans shards and is sorted by value needs the values to merge the shards' parts, and they count. A fix must read each shard in several passes at one revision, and keep that revision from being swept meanwhile.
-Test: `TestKeysOfSeveralShardsAreSortedByValuesThatWouldNotFit`, which is expected to fail.
+The merge needs the values, so they counted, and 100 keys with values of 1 MiB were refused.
 
-A second way was worked out, and not built. Each shard can already sort its own keys by value. The merge could take those lists, and read each value at its list's revision, so that it holds one value for each shard.
+**Fix.** After that refusal, the keeper makes the same passes as one shard does (`records/keys_by_value.rs`). Each pass reads all shards through RangeStream's cursors, which keep one revision for each shard.
+So the rules for ties, limits and orders are still written once. Test: `TestKeysOfSeveralShardsAreSortedByValuesThatWouldNotFit`, which now also checks the answer in each of the three orders.
 
-- That is a confirmed read for each key, while the range holds its room. With records of 8 KB the refusal begins at some 6,000 keys of a shard, which is two minutes at a round trip of 20 ms.
-  Reading values in batches needs their sizes, which a list of keys does not have.
-- It still fails if that revision is swept meanwhile.
-- The lists hold room for long reads, and a call that holds that may not wait for the room of a short one. They would need an account of their own.
+**Cost.** Only requests that were refused before pay. All values of the range are read, or cross a link, once for each 256 MiB that belongs to the keys returned. It fails as compacted if a shard's revision is swept meanwhile.
 
-It would also be a second merge, with etcd's ties, limits and orders to get right again. A mistake there gives a wrong answer, where there is now a refusal.
+**Not built.** The merge could take each shard's sorted keys, and read their values one by one. That is a confirmed read for each key, or two minutes for 6,000 across the WAN, and a second merge to get right.
 
 ## Memory over several shards
 

@@ -10,6 +10,7 @@
 - [backups](../backups.md): a client that follows each shard, a copy that needs no history, and a chain of sealed entries.
 - [import](../import.md): loading rows with their own revisions through the log, reading old sources quickly, the switch-over, and packages.
 - [rolling-upgrades](../rolling-upgrades.md): a committed protocol, two spoken at once, and a stand-in for the next release.
+- [other-peoples-suites](../other-peoples-suites.md): what the tests of Kubernetes, etcd and three libraries showed, and a first record without `etcdctl`.
 - [json-gateway](../json-gateway.md): JSON through a gRPC connection in memory, gzip, and wildcards that widen no old right.
 - [erasure](../erasure.md): taking one prefix out of the history, what watchers and backups are told, and knowing that it has left a disk.
 - [audit-trail](../audit-trail.md): pages of events in the log, their filters and chain, and what they cost.

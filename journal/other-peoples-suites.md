@@ -28,7 +28,7 @@ Four of etcd's tests failed at first for three reasons, which are fixed:
 - A watch from a negative revision began at the first one. It is now refused.
 - RangeStream refused a sort target with no order. It is now answered as one Range.
 
-Two more ran out of time on a machine with a load of 240, and passed in a second run. These still fail:
+Two more ran out of time at a load of 240: one its own 10 s for 1,001 puts, and one the 100 s that we had allowed. Both passed in a second run, with 250 s allowed. These still fail:
 
 | tests | why |
 |--:|---|

@@ -179,6 +179,13 @@ mod tests {
     }
 
     #[test]
+    fn a_rival_must_lack_far_fewer_values() {
+        let lacking = |values| Score { missing_values: Some(values), ..score(0b10_1111, 1) };
+        let lacks = [400, 100, 99].map(|values| lack(&lacking(400), &lacking(values)));
+        assert_eq!(lacks, [None, None, Some(Lack::Ability("it has much to fetch"))]);
+    }
+
+    #[test]
     fn the_lead_cannot_go_round_while_the_scores_stay_the_same() {
         let mut scores =
             Vec::from_iter((0..64).flat_map(|bits| [1, 300].map(|it| score(bits, it))));

@@ -286,3 +286,21 @@ impl Route {
         self.smoothed + self.loss
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use paxos::Quorums;
+
+    use super::*;
+
+    #[test]
+    fn a_wait_for_a_core_does_not_make_the_farthest_link_seem_slow() {
+        let limits = Limits::of(Quorums::new(7, 3, 5, 5).unwrap(), Duration::from_millis(700));
+        let mut probe = Probe::new(limits, Duration::ZERO);
+        probe.send(0, limits.tick);
+        probe.set_clock(Duration::from_millis(35));
+        probe.set_clock(Duration::from_secs(2));
+        let time = probe.routes[6].gauge.time(probe.clock());
+        assert!((Duration::from_millis(35)..limits.slow_link).contains(&time), "{time:?}");
+    }
+}

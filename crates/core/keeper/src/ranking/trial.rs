@@ -132,3 +132,24 @@ fn slowness(resource: Resource, leader: &Score, limits: &Limits) -> u32 {
     let (time, slow) = (resource.of(leader).time, resource.slow_time(limits));
     [limits.slow_link, slow, slow * 2, slow * 4].iter().filter(|&&step| time > step).count() as u32
 }
+
+#[cfg(test)]
+mod tests {
+    use paxos::{Quorums, Reading};
+
+    use super::*;
+
+    #[test]
+    fn padding_ends_soon_after_the_leader_stops_asking() {
+        let limits = Limits::of(Quorums::new(7, 3, 5, 5).unwrap(), Duration::from_millis(700));
+        let mut trial = Trial::default();
+        let rates =
+            [(true, 0), (false, 8), (false, 9), (true, 10)].map(|(asks_for_trial, ticks)| {
+                let disk =
+                    Reading { asks_for_trial, trial_bytes_per_second: 7, ..Reading::default() };
+                let leader = Score { disk, ..Score::default() };
+                trial.take(Resource::Disk, &leader, Duration::ZERO, &limits, limits.tick * ticks)
+            });
+        assert_eq!(rates, [7, 7, 0, 7]);
+    }
+}

@@ -75,6 +75,8 @@ fn a_newcomer_is_not_named_for_a_score_that_its_predecessor_forged() {
     forge(&mut story, 7);
     story.world.replace(acceptor(7), acceptor(14));
     story.step_until(|story| story.world.cx.is_seated(acceptor(14)));
+    // Its own first report would displace the forgery.
+    story.crash_for_good(&[acceptor(14)]);
     [4, 5, 6].into_iter().for_each(|number| forge(&mut story, number));
     story.wait(200 * MS);
     let status = story.world.keepers[leader].status(&story.world.cx).unwrap();

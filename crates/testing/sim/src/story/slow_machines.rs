@@ -14,6 +14,7 @@ use crate::hosts::SlowDisk;
 use crate::network::{Cut, Uplink};
 use crate::oracle::Operation;
 use crate::world::World;
+use crate::{Detail, Seating, recorder};
 
 const SECOND: Duration = Duration::from_secs(1);
 const NEVER: Duration = Duration::from_hours(1);
@@ -66,6 +67,33 @@ fn a_leader_whose_reads_hang_is_replaced() {
         let [leader, standbys @ ..] = story.keepers();
         story.afflict([Node::Keeper(leader)], Jobs(lane, NEVER));
         story.require_heir(&standbys, Jobs(lane, NEVER));
+    }
+}
+
+#[test]
+fn a_leader_that_cannot_finish_its_writes_hands_over_before_it_is_deposed() {
+    let ((), coverage) = recorder::record(0, Seating::Fixed.into(), Detail::Silent, || {
+        let (mut story, fault) = (busy(), Jobs(Lane::Executor, NEVER));
+        let [leader, standbys @ ..] = story.keepers();
+        story.afflict([Node::Keeper(leader)], fault);
+        story.require_heir(&standbys, fault);
+    });
+    assert!(coverage.has_reached("keeper: giving way to a keeper that will do better"));
+    assert!(!coverage.has_reached("keeper: taking over from a leader that does worse"));
+}
+
+#[test]
+fn one_quick_disk_among_the_keepers_is_enough_for_a_write() {
+    for quick in [1, 2] {
+        let mut story = calm(Tuning::default(), |scenario| scenario.is_only_shard = true);
+        story.require_service("the first start");
+        story.wait(2 * SECOND);
+        let (keepers, called_at) = (story.keepers(), story.world.cx.now);
+        story.afflict([keepers[0], keepers[3 - quick]].map(Node::Keeper), Sync(3 * SECOND));
+        let leader = usize::from(keepers[0].0);
+        story.world.call(leader, true);
+        story.require_no_election(300 * MS, Sync(3 * SECOND));
+        assert!(story.world.keepers[leader].served[0] >= called_at, "with standby {quick}");
     }
 }
 

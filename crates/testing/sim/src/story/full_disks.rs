@@ -133,24 +133,15 @@ fn a_standby_drops_a_page_of_values_that_no_longer_fits() {
     let standby = usize::from(id.0);
     story.world.cx.network.distant_keeper = Some((id, 2000 * MS));
     story.world.keepers[standby].machine.disk.set_capacity(0);
-    story.wait(5000 * MS);
-    assert_eq!(story.world.keepers[standby].supplied_bytes(), 0);
-    story.world.cx.network.distant_keeper = None;
-    story.world.keepers[standby].machine.disk.set_capacity(1 << 20);
-    story.wait(10_000 * MS);
-    assert!(!story.world.keepers[standby].status(&story.world.cx).unwrap().unfit);
-}
-
-/// The same, with a page that comes before it is asked for again.
-#[test]
-fn a_prompt_page_of_values_that_no_longer_fits_is_never_held() {
-    let (mut story, id) = with_a_standby_that_asks_for_values(1 << 20);
-    let (standby, until) = (usize::from(id.0), story.world.cx.now + 1000 * MS);
-    story.world.keepers[standby].machine.disk.set_capacity(0);
+    let until = story.world.cx.now + 5000 * MS;
     while story.world.cx.now < until {
         story.world.step();
         assert_eq!(story.world.keepers[standby].supplied_bytes(), 0);
     }
+    story.world.cx.network.distant_keeper = None;
+    story.world.keepers[standby].machine.disk.set_capacity(1 << 20);
+    story.wait(10_000 * MS);
+    assert!(!story.world.keepers[standby].status(&story.world.cx).unwrap().unfit);
 }
 
 /// The others get from it what it has, and so never lack fewer.

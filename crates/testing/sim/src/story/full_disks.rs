@@ -129,9 +129,13 @@ fn a_standby_asks_for_no_more_values_than_its_disk_takes() {
 /// Someone else fills its disk while the page is on its way.
 #[test]
 fn a_standby_drops_a_page_of_values_that_no_longer_fits() {
+    [600 * MS, 2000 * MS].into_iter().for_each(drops_a_page_that_is_delayed);
+}
+
+fn drops_a_page_that_is_delayed(delay: Duration) {
     let (mut story, id) = with_a_standby_that_asks_for_values(1 << 20);
     let standby = usize::from(id.0);
-    story.world.cx.network.distant_keeper = Some((id, 2000 * MS));
+    story.world.cx.network.distant_keeper = Some((id, delay));
     story.world.keepers[standby].machine.disk.set_capacity(0);
     let until = story.world.cx.now + 5000 * MS;
     while story.world.cx.now < until {

@@ -211,6 +211,17 @@ fn a_file_that_was_truncated_goes_once_the_rest_of_it_is_dead() {
 }
 
 #[test]
+fn a_truncation_outlives_a_power_cut_right_after_it() {
+    for seed in 0..20 {
+        let mut rig = Rig::new(seed);
+        (0..30).for_each(|_| rig.append_slot().unwrap());
+        rig.truncate(Slot(5)).unwrap();
+        rig.disk.crash(&mut rig.rng);
+        assert!(Values::open(rig.disk, OPTIONS).unwrap().end() <= Slot(5), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_full_disk_is_freed_by_a_release() {
     let mut rig = Rig::new(0);
     rig.disk.set_capacity(50_000);

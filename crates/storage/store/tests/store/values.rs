@@ -293,6 +293,24 @@ fn rot_and_a_lost_file_cost_only_the_values_in_them() {
 }
 
 #[test]
+fn rot_in_a_value_that_is_not_committed_leaves_the_store_whole() {
+    let ((mut leader, _), (folder, disk, _)) = (loaded(16), in_memory(&scaled()));
+    let mut standby = folder.open().unwrap();
+    follow(&mut standby, &leader);
+    (0..100).for_each(|row| leader.execute(vec![vec![put(row, BODY)]], None));
+    let uncommitted = leader.entries().skip(leader.log.len());
+    uncommitted.for_each(|entry| standby.appender.append(entry.clone()));
+    standby.maintainer.tick(Duration::from_secs(1));
+    standby.settle().unwrap();
+    disk.edit(&value_files(&*disk)[1], |bytes| bytes[5000] ^= 1);
+    for _ in 0..20 {
+        standby.maintainer.tick(Duration::from_secs(1));
+        standby.settle().unwrap();
+    }
+    assert!(standby.reader.is_whole());
+}
+
+#[test]
 fn values_of_a_dealing_that_lost_are_not_kept_by_starting_over() {
     let ((mut leader, _), (folder, ..)) = (loaded(16), in_memory(&scaled()));
     let mut standby = folder.open().unwrap();

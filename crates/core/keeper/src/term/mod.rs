@@ -258,9 +258,18 @@ impl Term {
         self.leader.hear_of_commit(committed);
     }
 
-    pub fn handle_submit(&mut self, from: KeeperId, writes: Vec<Write>, cx: &mut Context) {
+    pub fn handle_submit(
+        &mut self,
+        from: KeeperId,
+        writes: Vec<Write>,
+        are_spread: bool,
+        cx: &mut Context,
+    ) {
         match &mut self.stage {
             Stage::Serving { proposer, .. } => {
+                if from == cx.settings.id {
+                    proposer.taken.is_spreading = are_spread;
+                }
                 proposer.enqueue(self.leader.ballot(), from, writes, cx)
             }
             _ => unreachable!("the keeper hands back writes unless this term serves"),
@@ -383,6 +392,8 @@ impl Term {
             };
             proposer.observe(&self.leader, laggards, cx);
             proposer.poll(&self.leader, wall_clock, cx);
+            let carried_to = self.backups.as_ref().map_or(cx.now, Backups::carried_to);
+            proposer.taken.release(carried_to, self.leader.ballot(), cx);
             read_index_queue.poll(&mut self.leader, new_shares, cx);
         }
         // An acceptor whose vote a term needs in order to serve may have no room until it is told.

@@ -124,11 +124,11 @@ impl CatchUpThrottle {
         if let Some(laggards) = laggards.filter(|laggards| is_over || laggards.is_empty()) {
             let span =
                 std::mem::replace(&mut self.span, Span { began: now, laggards, ..Span::default() });
-            self.decide(&span);
+            self.decide(&span, quickest_commit);
         }
     }
 
-    fn decide(&mut self, span: &Span) {
+    fn decide(&mut self, span: &Span, quickest_commit: Duration) {
         let Span { began: now, laggards, .. } = &self.span;
         let seconds = (*now - span.began).as_secs_f64();
         let bytes_per_second = span.bytes as f64 / seconds;

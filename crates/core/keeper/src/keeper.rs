@@ -322,14 +322,13 @@ impl Keeper {
             (Message::Submit { ballot, writes, audience }, Some(term))
                 if term.lead() == Lead { ballot, serving: true, closing: false } =>
             {
-                let are_spread = audience.keepers.len() > 1 || !audience.acceptors.is_empty();
                 if from != self.settings.id {
                     let spared =
                         self.recent_values.note_submit(&writes, *audience, &self.settings, now);
                     // A rival is tried with all that a leader would have to send without help.
                     self.scorer.count_sent(spared);
                 }
-                term.handle_submit(from, writes, are_spread, context!(self, now));
+                term.handle_submit(from, writes, context!(self, now));
             }
             (Message::Submit { ballot, writes, .. }, _) => {
                 term::hand_back(from, ballot, writes, &mut self.out);

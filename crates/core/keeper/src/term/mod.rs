@@ -258,18 +258,9 @@ impl Term {
         self.leader.hear_of_commit(committed);
     }
 
-    pub fn handle_submit(
-        &mut self,
-        from: KeeperId,
-        writes: Vec<Write>,
-        are_spread: bool,
-        cx: &mut Context,
-    ) {
+    pub fn handle_submit(&mut self, from: KeeperId, writes: Vec<Write>, cx: &mut Context) {
         match &mut self.stage {
             Stage::Serving { proposer, .. } => {
-                if from == cx.settings.id {
-                    proposer.taken.is_spreading = are_spread;
-                }
                 proposer.enqueue(self.leader.ballot(), from, writes, cx)
             }
             _ => unreachable!("the keeper hands back writes unless this term serves"),

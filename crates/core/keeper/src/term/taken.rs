@@ -18,8 +18,6 @@ pub(super) struct Taken {
     untold: BTreeMap<KeeperId, Untold>,
     /// In this term.
     bytes: u64,
-    /// This keeper sent the values of its last writes ahead.
-    pub is_spreading: bool,
     /// For this very keeper, each with the time when its writes were taken.
     withheld: VecDeque<(Duration, Vec<RequestId>, Wait)>,
 }
@@ -55,7 +53,6 @@ impl Taken {
     /// Another keeper's writes cross its link together with the values that it spreads, so its credit
     /// follows that link. Ours do not. Their credit returns once the link has `carried_to` their time.
     pub fn release(&mut self, carried_to: Duration, ballot: Ballot, cx: &mut Context) {
-        let carried_to = if self.is_spreading { carried_to } else { cx.now };
         while let Some((at, ids, wait)) = self.withheld.pop_front_if(|it| it.0 <= carried_to) {
             let wait = Wait { time: wait.time + (cx.now - at), ..wait };
             cx.out.send(cx.settings.id, Message::Taken(ballot, ids, wait));

@@ -76,7 +76,6 @@ fn links_that_are_overloaded_are_all_kept_busy() {
     let uplinks = story.keepers().map(|id| (Node::Keeper(id), uplink));
     story.world.cx.network.uplinks.extend(uplinks);
     let mut saved_in = |steps| story.saved_of([0, 1, 2], 35, 10 * MS, steps);
-for _ in 0..10 {println!("SAVED {}", saved_in(25)*4);}
     let (_, saved) = (saved_in(50), saved_in(50));
     println!("SAVED {saved}");
     assert!(saved > 2900, "{saved} in half a second");

@@ -75,6 +75,8 @@ fn links_that_are_overloaded_are_all_kept_busy() {
     let uplink = Uplink { per_byte: Duration::from_nanos(12), ..Uplink::default() };
     let uplinks = story.keepers().map(|id| (Node::Keeper(id), uplink));
     story.world.cx.network.uplinks.extend(uplinks);
+    // Otherwise entries would overtake each other, and be sent again.
+    story.world.cx.scenario.latency = Duration::ZERO;
     let mut saved_in = |steps| story.saved_of([0, 1, 2], 35, 10 * MS, steps);
     let (_, saved) = (saved_in(50), saved_in(50));
     println!("SAVED {saved}");

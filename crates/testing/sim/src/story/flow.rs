@@ -62,7 +62,6 @@ fn a_standby_whose_link_is_full_of_its_own_writes_does_not_feed_the_other() {
         story.world.cx.network.uplinks.insert(Node::Keeper(keepers[slow]), uplink);
         let mut saved_in = |steps| story.saved_of([keepers[slow].0.into()], 10, 100 * MS, steps);
         let (_, saved) = (saved_in(50), saved_in(20));
-        println!("SAVED {saved}");
         assert!(saved > 190, "{saved} of 200, on a link that carries 245");
     }
 }
@@ -79,7 +78,6 @@ fn links_that_are_overloaded_are_all_kept_busy() {
     story.world.cx.scenario.latency = Duration::ZERO;
     let mut saved_in = |steps| story.saved_of([0, 1, 2], 35, 10 * MS, steps);
     let (_, saved) = (saved_in(50), saved_in(50));
-    println!("SAVED {saved}");
     assert!(saved > 2900, "{saved} in half a second");
 }
 

@@ -1,9 +1,11 @@
 package scenarios
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -94,7 +96,10 @@ func TestRefusalsOfBurstsEndWithTheirCause(t *testing.T) {
 		}
 	}
 	puts.Wait()
-	if refusedBefore.Load() == 0 {
+	// With 128 puts at the keeper the connection counts as an import, whose refusals wait out the cap.
+	log, err := os.ReadFile(standby[0].Log())
+	must(t, err)
+	if refusedBefore.Load() == 0 && !bytes.Contains(log, []byte("the excess is refused")) {
 		t.Error("the cap caused no overload")
 	}
 	if refusedAfter.Load() > 0 {

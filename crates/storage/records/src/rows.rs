@@ -283,6 +283,11 @@ impl Latest {
         tx.prefetch(&row_keys.iter().map(|row_key| &row_key[..]).collect::<Vec<_>>())
     }
 
+    pub fn prefetch_range(tx: &mut Transaction, key: &[u8], range_end: &[u8]) -> Result<(), Error> {
+        let (start, end) = latest_range(key, open_end(range_end));
+        if start < end { tx.prefetch_range(&start, &end) } else { Ok(()) }
+    }
+
     /// In the order of their keys. `range_end` is as in etcd: empty for `key` alone, and a zero
     /// byte for no end.
     pub fn scan<'a>(

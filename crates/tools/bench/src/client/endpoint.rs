@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use http::Uri;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use tokio::io::{AsyncRead, AsyncWrite, copy_bidirectional_with_sizes, duplex};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
 use tokio_rustls::TlsConnector;
@@ -18,15 +18,10 @@ use crate::Args;
 /// HTTP/2 starts at 64 KiB, which would make a large read wait for round trips.
 const WINDOW_BYTES: u32 = 16 << 20;
 
-/// What waits between HTTP/2 and TLS on a connection that has a task for each: a millisecond's worth.
-const PIPE_BYTES: usize = 256 << 10;
-
 pub struct Endpoint {
     pub address: String,
     origin: Uri,
     tls: Option<(TlsConnector, ServerName<'static>)>,
-    /// Whether there are threads enough for each connection to have two.
-    has_spare_threads: bool,
 }
 
 pub fn from_args(args: &Args) -> anyhow::Result<Vec<Endpoint>> {
@@ -36,15 +31,15 @@ pub fn from_args(args: &Args) -> anyhow::Result<Vec<Endpoint>> {
             ["ca.pem", "client.pem", "client-key.pem"].map(|name| cluster.pki_dir().join(name));
         let tls = connector(&ca, Some((&certificate, &key)))?;
         let addresses = cluster.keepers().filter_map(|keeper| keeper.client.as_deref());
-        return addresses.map(|text| Endpoint::parse(text, Some(tls.clone()), args)).collect();
+        return addresses.map(|text| Endpoint::parse(text, Some(tls.clone()))).collect();
     }
     let identity = args.cert.as_deref().zip(args.key.as_deref());
     let tls = args.cacert.as_deref().map(|ca| connector(ca, identity)).transpose()?;
-    args.endpoints.iter().map(|text| Endpoint::parse(text, tls.clone(), args)).collect()
+    args.endpoints.iter().map(|text| Endpoint::parse(text, tls.clone())).collect()
 }
 
 impl Endpoint {
-    fn parse(text: &str, tls: Option<TlsConnector>, args: &Args) -> anyhow::Result<Self> {
+    fn parse(text: &str, tls: Option<TlsConnector>) -> anyhow::Result<Self> {
         let scheme = if tls.is_some() { "https" } else { "http" };
         let (given, address) = text.split_once("://").unwrap_or((scheme, text));
         ensure!(given == scheme, "{text}: use https:// with --cacert, and http:// without");
@@ -54,8 +49,7 @@ impl Endpoint {
         let (host, _) = origin.host().zip(origin.port()).with_context(malformed)?;
         let name = ServerName::try_from(host.trim_matches(['[', ']'])).with_context(malformed)?;
         let tls = tls.map(|connector| (connector, name.to_owned()));
-        let has_spare_threads = 2 * args.connections.get() <= args.threads();
-        Ok(Self { address, origin, tls, has_spare_threads })
+        Ok(Self { address, origin, tls })
     }
 
     /// The task ends when the connection breaks, or once it is dropped and its calls are over.
@@ -63,24 +57,9 @@ impl Endpoint {
         let socket = TcpStream::connect(&self.address).await?;
         socket.set_nodelay(true)?;
         match &self.tls {
-            None => self.open(socket).await,
-            Some((tls, name)) => self.open(tls.connect(name.clone(), socket).await?).await,
+            None => self.handshake(socket).await,
+            Some((tls, name)) => self.handshake(tls.connect(name.clone(), socket).await?).await,
         }
-    }
-
-    /// One task cannot frame, encrypt and send 40,000 records a second, with a system call for each.
-    async fn open(
-        &self,
-        mut stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    ) -> anyhow::Result<(Connection, JoinHandle<()>)> {
-        if !self.has_spare_threads {
-            return self.handshake(stream).await;
-        }
-        let (near, mut far) = duplex(PIPE_BYTES);
-        tokio::spawn(async move {
-            copy_bidirectional_with_sizes(&mut far, &mut stream, PIPE_BYTES, PIPE_BYTES).await
-        });
-        self.handshake(near).await
     }
 
     async fn handshake(

@@ -20,7 +20,7 @@ Only the third was built. The other two were weighed on paper.
 - **Runs take the lock in any order.** None of their commands has been answered, so any order is linearizable. The simulator already starts jobs in any order, so it tests this
   without a change. Each run is given a turn under the lock, and the keeper proposes by turn.
 - **Rows that were looked up are dropped if the run was overtaken** by one with a newer snapshot. The other way was to keep batches in flight until the oldest run's snapshot shows them.
-  That needs the keeper to tell the executor which runs are out, and a mistake there is a wrong answer. This way it is one comparison, and an overtaken run is only slower.
+  That needs the keeper to tell the executor which runs are out, and a mistake there is a wrong answer. This way it is one comparison, and an overtaken run is only slower. (It now [keeps most](other-traffic.md).)
 - **The credit is cumulative**, like TCP's window: "stop once all runs together have made so many bytes". A limit for each run would let three small range deletes make three times the window.
 - **The [scout](side-by-side.md) is gone.** That entry had turned down a pipeline, as one more step for every write and one more place to hand commands back from. On one thread it is neither.
   The scout could wait for the disk, and a run's look-up must not. So it asks the disk for each block that it misses, and tries those keys once more at the end. That gain is not measured:

@@ -6,22 +6,23 @@ from load import RECORD_BYTES
 from runs import LIMIT_MS, Row, Run
 
 ETCD_VERSION = "v3.7.5"
-SECONDS = 4
+SECONDS = 3
 HOLD_SECONDS = 600
 RECORDS = 200_000
 PEAK_RECORDS = 700_000
-# Thousands of records a second, and a title. Those that make the store grow come last.
-TRAFFIC = {
-    "peak": (40, "Zipf overwrites, and a read to two writes"),
-    "watchers": (40, "The same with 1,000 watchers"),
-    "cas": (40, "A quarter are compare-and-swaps on 100 keys"),
-    "fhir": (40, "FHIR sizes, with a median of 836 bytes"),
-    "sizes": (40, "As many bytes, in sizes from 16 bytes to 1 MiB"),
-    "txn": (40, "Half are in transactions with range deletes"),
-    "clinic": (25, "25,000 a second, mostly new, with three reads each"),
-    "import4": (40, "An import on four connections, and ten scans of 4 MB a second"),
-    "import1": (40, "The same on one connection"),
-}
+# A workload, thousands of records a second, and a title. Those that make the store grow come last.
+TRAFFIC = [
+    ("peak", 40, "Zipf overwrites, and a read to two writes"),
+    ("watchers", 40, "The same with 1,000 watchers"),
+    ("cas", 40, "A quarter are compare-and-swaps on 100 keys"),
+    ("fhir", 40, "FHIR sizes, with a median of 836 bytes"),
+    ("sizes", 40, "As many bytes, in sizes from 16 bytes to 1 MiB"),
+    ("txn", 40, "Half are in transactions with range deletes"),
+    ("clinic", 25, "25,000 a second, mostly new, with three reads each"),
+    ("import4", 40, "An import on four connections, and ten scans of 4 MB a second"),
+    ("import1", 20, "20,000 a second on one connection, with those scans"),
+    ("import1", 40, "40,000 on one connection"),
+]
 LADDERS = {
     "memory": "Every folder in memory",
     "disk": "All ten on one disk",
@@ -65,7 +66,9 @@ def traffic(runs: list[Run]) -> str:
         return [title, *figures, span([row.cpu_us for row in rows]), tails(stock), each(stock, lambda it: it.client_late)]
 
     lines = [line(f"**The peak, for {HOLD_SECONDS} s**", rows_of(runs, "peak", "hold"), [])]
-    lines += [line(title, rows_of(runs, "peak", it), rows_of(runs, "peak", f"{it}/go")) for it, (_, title) in TRAFFIC.items()]
+    for load, thousands, title in TRAFFIC:
+        own, stock = ([row for row in rows_of(runs, "peak", it) if row.offered == thousands] for it in [load, f"{load}/go"])
+        lines.append(line(title, own, stock))
     on_disk = rows_of(runs, "keeper-on-disk", "peak")
     lines.append(line(f"The peak over {RECORDS:,} records, with the first leader's folder on the disk too", on_disk, []))
     return table(["", "median", "p99", "reads' p99", "holds", "CPU, µs", "Go client's p99", "it was late by"], lines)

@@ -33,6 +33,8 @@ pub(crate) struct Shared {
     /// Held by a truncation, and by a compaction while it puts its file in place.
     pub restructuring: Mutex<()>,
     next_serial: AtomicU64,
+    /// Rises once a new file with a donor's values is in the catalog, before they die in the donor.
+    pub donations: AtomicU64,
     pub damaged: Mutex<Vec<Address>>,
     /// While compaction is far behind: the size that the files should not pass.
     pub ceiling_bytes: AtomicU64,
@@ -172,6 +174,7 @@ impl Values {
             catalog: RwLock::default(),
             restructuring: Mutex::default(),
             next_serial: names.iter().map(|(name, _)| name.serial + 1).max().unwrap_or(0).into(),
+            donations: 0.into(),
             damaged: Mutex::default(),
             ceiling_bytes: u64::MAX.into(),
             withheld_bytes: 0.into(),

@@ -1,4 +1,8 @@
 //! Which files to compact: the neighbours that free the most for each byte copied.
+//!
+//! Their survivors seldom fill a file. Cutting it would free blocks that some other file must then
+//! be given anew, and both hold up the device. So the next neighbour is their **donor**: it gives
+//! up as many of its own survivors as fit. See `journal/whole-files.md`.
 
 use std::ops::Range;
 
@@ -13,9 +17,18 @@ const SOURCE_FILES_MAX: u64 = 4;
 /// A file counts for this part of a full one besides its bytes, so that small ones get merged.
 const FILE_COST_DIVISOR: u64 = 128;
 
-/// A compaction counts for this part of a full file besides what it copies. With a sixteenth it
-/// copied 3% less, but a third of that into files too small to be recycled.
-const COMPACTION_COST_DIVISOR: u64 = 4;
+/// What a compaction counts for besides its copying, in full files: if it fills its file, and if not.
+const FILLING_COST: f64 = 0.25;
+const CUTTING_COST: f64 = 0.5;
+
+/// A young file is still emptying fast, so it gains more by being left. Its age counts to this power.
+const AGE_POWER: f64 = 0.75;
+
+pub(crate) struct Choice {
+    pub sources: Range<usize>,
+    /// Whether the file after them is their donor.
+    pub has_donor: bool,
+}
 
 #[derive(Clone, Copy)]
 pub(crate) struct Size {
@@ -47,38 +60,69 @@ impl Size {
     }
 }
 
-/// Files that need no copying at all.
-pub(crate) fn dead(sizes: &[Size]) -> Option<Range<usize>> {
-    let first = sizes.iter().position(|size| size.live_bytes == 0)?;
-    let run = sizes[first..].iter().take(SOURCES_MAX).take_while(|it| it.live_bytes == 0);
-    Some(first..first + run.count())
+impl From<Range<usize>> for Choice {
+    fn from(sources: Range<usize>) -> Self {
+        Self { sources, has_donor: false }
+    }
 }
 
-pub(crate) fn best(sizes: &[Size], limits: &Limits) -> Option<Range<usize>> {
-    let (Limits { file_bytes, block_bytes, .. }, mut best) = (limits, None);
+impl Limits {
+    /// What a compaction that fills its file gains, if `donor` can fill it and that is worthwhile.
+    /// The garbage in the donor's part counts, since the next compaction frees that for nothing.
+    fn gain_with(&self, donor: &Size, bytes: u64, live_bytes: u64) -> Option<f64> {
+        let given = self.file_bytes.checked_sub(live_bytes).filter(|&it| it < donor.live_bytes)?;
+        let freed = self.freed_by_copying(self.file_bytes, bytes);
+        let is_worthwhile = self.file_bytes <= self.copied_bytes
+            && freed * self.copied_per_freed > self.file_bytes
+            && donor.garbage_bytes() * self.copied_per_freed > donor.live_bytes;
+        let donors_part = given as f64 / donor.live_bytes as f64;
+        is_worthwhile.then_some(freed as f64 + donors_part * donor.bytes as f64)
+    }
+
+    /// The new file has some padding of its own.
+    fn freed_by_copying(&self, copied: u64, source_bytes: u64) -> u64 {
+        source_bytes.saturating_sub(copied + copied / 16 + 3 * self.block_bytes)
+    }
+}
+
+/// Files that need no copying at all.
+pub(crate) fn dead(sizes: &[Size]) -> Option<Choice> {
+    let first = sizes.iter().position(|size| size.live_bytes == 0)?;
+    let run = sizes[first..].iter().take(SOURCES_MAX).take_while(|it| it.live_bytes == 0);
+    Some((first..first + run.count()).into())
+}
+
+pub(crate) fn best(sizes: &[Size], limits: &Limits) -> Option<Choice> {
+    let (&Limits { file_bytes, block_bytes, .. }, mut best) = (limits, None);
     for first in 0..sizes.len() {
         let (mut bytes, mut copied, mut dead) = (0, 0, 0);
         for (last, size) in (first..).zip(&sizes[first..]).take(SOURCES_MAX) {
             bytes += size.bytes + if last > first { file_bytes / FILE_COST_DIVISOR } else { 0 };
             (copied, dead) = (copied + size.live_bytes, dead + size.dead_bytes);
             let is_too_much =
-                copied > *file_bytes || bytes > (2 * SOURCE_FILES_MAX + 1) * file_bytes / 2;
+                copied > file_bytes || bytes > (2 * SOURCE_FILES_MAX + 1) * file_bytes / 2;
             if copied > limits.copied_bytes || last > first && is_too_much {
                 break;
             }
-            // The new file has some padding of its own.
-            let freed = bytes.saturating_sub(copied + copied / 16 + 3 * block_bytes);
+            let mut consider = |gain: f64, cost: f64, has_donor| {
+                let score = gain / cost * ((sizes.len() - last) as f64).powf(AGE_POWER);
+                if best.as_ref().is_none_or(|(top, _)| score > *top) {
+                    best = Some((score, Choice { sources: first..last + 1, has_donor }));
+                }
+            };
+            let freed = limits.freed_by_copying(copied, bytes);
             let surely_freed = dead.saturating_sub(3 * block_bytes);
-            let is_worthwhile = freed * limits.copied_per_freed > copied
-                || surely_freed * limits.copied_per_dead > copied;
-            let score = freed.max(surely_freed) as f64
-                / (copied + file_bytes / COMPACTION_COST_DIVISOR) as f64;
-            // A young file is still emptying fast, so it gains more by being left.
-            let score = score * ((sizes.len() - last) as f64).sqrt();
-            if is_worthwhile && best.as_ref().is_none_or(|(top, _)| score > *top) {
-                best = Some((score, first..last + 1));
+            if freed * limits.copied_per_freed > copied
+                || surely_freed * limits.copied_per_dead > copied
+            {
+                let cost = copied as f64 / file_bytes as f64 + CUTTING_COST;
+                consider(freed.max(surely_freed) as f64, cost, false);
+            }
+            let donor = sizes.get(last + 1);
+            if let Some(gain) = donor.and_then(|it| limits.gain_with(it, bytes, copied)) {
+                consider(gain, 1.0 + FILLING_COST, true);
             }
         }
     }
-    best.map(|(_, files)| files)
+    best.map(|(_, choice)| choice)
 }

@@ -19,7 +19,7 @@ use std::time::Duration;
 use paxos::Address;
 use segments::Result;
 
-use crate::choice::{self, Limits, Size};
+use crate::choice::{self, Choice, Limits, Size};
 use crate::conversion::{Conversion, Convert};
 use crate::copier::{Cost, Pace};
 use crate::file::ValueFile;
@@ -286,7 +286,7 @@ impl Compactor {
             let free_bytes = self.values.0.folder.disk.free_bytes()?;
             if let Some(at) = conversion.choose(&files, free_bytes / 2) {
                 // It has a pace of its own.
-                (chosen, earned_bytes) = (Some(at..at + 1), f64::INFINITY);
+                (chosen, earned_bytes) = (Some((at..at + 1).into()), f64::INFINITY);
             }
         }
         let Some(chosen) = chosen else {
@@ -294,7 +294,8 @@ impl Compactor {
             return Ok(());
         };
         let copier = self.copier.as_mut().expect("it is not lent");
-        let cost = copier.begin(&files[chosen])?;
+        let donor = chosen.has_donor.then(|| &files[chosen.sources.end]);
+        let cost = copier.begin(&files[chosen.sources], donor)?;
         (self.plan, self.has_news) = (Plan { cost, due_from: None, earned_bytes }, true);
         self.renew_pace();
         Ok(())
@@ -308,7 +309,7 @@ impl Compactor {
         self.copier.iter_mut().for_each(|it| it.set_pace(pace));
     }
 
-    fn choose(&self, sizes: &[Size], need: Need) -> Result<Option<Range<usize>>> {
+    fn choose(&self, sizes: &[Size], need: Need) -> Result<Option<Choice>> {
         let (dead, disk) = (choice::dead(sizes), &self.values.0.folder.disk);
         let copied_per_freed = match need {
             _ if dead.is_some() => return Ok(dead),

@@ -1,20 +1,25 @@
 //! The [`Copier`] carries out one compaction at a time: it copies the survivors of some files into
 //! a new one, and deletes those files. Which values survive is settled when it begins.
+//! A [donor](crate::choice) stays, and what it gave then counts as dead in it.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use paxos::{Address, Slot};
-use segments::{Error, File, Result, WriteBuffer};
+use segments::{Error, Result, WriteBuffer};
 
 use crate::file::{Located, ValueFile};
 use crate::name::End;
+use crate::reader::{place_of, runs};
 use crate::{Appender, Convert, Values};
 
 /// A read ends where the next survivor is further off than this part of a piece: 64 KiB at least,
 /// which take a solid-state disk about as long as being asked again.
 const SKIPPED_DIVISOR: u64 = 4;
+
+/// The table's MACs and its trailer take less than this part of a file.
+const TABLE_MARGIN_DIVISOR: u64 = 512;
 
 /// Freeing this much holds a device for under a millisecond.
 const CUT_STEP_BYTES: u64 = 1 << 20;
@@ -33,6 +38,9 @@ pub struct Copier {
 struct Compaction {
     /// With their ends when it began.
     sources: Vec<(Arc<ValueFile>, Slot)>,
+    donor: Option<(Arc<ValueFile>, Slot)>,
+    /// The survivors that are the donor's.
+    given: Vec<Located>,
     survivors: VecDeque<Located>,
     copied: Option<Address>,
     copied_bytes: u64,
@@ -108,33 +116,14 @@ impl Copier {
         self.running.is_some()
     }
 
-    pub(crate) fn begin(&mut self, files: &[Arc<ValueFile>]) -> Result<Cost> {
-        let sources = Vec::from_iter(files.iter().map(|file| (file.clone(), file.end())));
-        let mut survivors = Vec::new();
-        for file in files {
-            let all = Address::default()..Address::END;
-            survivors.extend(file.locate(all, &self.values.0.folder)?.unwrap_or_default());
-        }
-        survivors.sort_by_key(|copy| copy.cell.address);
-        let survivor_bytes = survivors.iter().map(|copy| copy.cell.stored_bytes()).sum();
-        let bytes: u64 = files.iter().map(|file| file.state.read().bytes).sum();
-        let cost = Cost { survivor_bytes, freed_bytes: bytes.saturating_sub(survivor_bytes) };
-        let first = survivors.first().map(|copy| copy.cell.address.slot);
-        let begun = first.map_or(Ok(()), |slot| {
-            let shared = &self.values.0;
-            let recycled_bytes = self.output.begin(slot, End::Partial, survivor_bytes)?;
-            shared.partial_bytes.store(recycled_bytes.max(survivor_bytes), Ordering::Relaxed);
-            Ok(())
-        });
-        self.running = begun.is_ok().then(|| Compaction {
-            sources,
-            survivors: survivors.into(),
-            copied: None,
-            copied_bytes: 0,
-            cost,
-            ration: None,
-        });
-        self.conclude(begun).map(|()| cost)
+    pub(crate) fn begin(
+        &mut self,
+        files: &[Arc<ValueFile>],
+        donor: Option<&Arc<ValueFile>>,
+    ) -> Result<Cost> {
+        let begun = self.prepare(files, donor).map(|it| self.running = Some(it));
+        self.conclude(begun)?;
+        Ok(self.running.as_ref().map(|it| it.cost).unwrap_or_default())
     }
 
     pub(crate) fn set_pace(&mut self, pace: Pace) {
@@ -142,6 +131,50 @@ impl Copier {
         if let Some(running) = &mut self.running {
             self.values.0.withheld_bytes.store(running.withheld_bytes(pace), Ordering::Relaxed);
         }
+    }
+
+    fn prepare(
+        &mut self,
+        files: &[Arc<ValueFile>],
+        donor: Option<&Arc<ValueFile>>,
+    ) -> Result<Compaction> {
+        let shared = &self.values.0;
+        let with_end = |file: &Arc<ValueFile>| (file.clone(), file.end());
+        let (sources, donor_with_end) = (files.iter().map(with_end).collect(), donor.map(with_end));
+        let living_in = |file: &Arc<ValueFile>| {
+            let all = Address::default()..Address::END;
+            file.locate(all, &shared.folder).map(Option::unwrap_or_default)
+        };
+        let mut survivors = Vec::new();
+        for file in files {
+            survivors.extend(living_in(file)?);
+        }
+        let mut given = donor.map(living_in).transpose()?.unwrap_or_default();
+        let mut survivor_bytes = survivors.iter().map(|copy| copy.cell.stored_bytes()).sum();
+        if let Some(first) = survivors.iter().chain(&given).map(|it| it.cell.address.slot).min() {
+            let wanted_bytes = donor.map_or(survivor_bytes, |_| shared.options.file_bytes);
+            let length = self.output.begin(first, End::Partial, wanted_bytes)?.max(wanted_bytes);
+            shared.partial_bytes.store(length, Ordering::Relaxed);
+            let fitting = given.iter().map(|copy| copy.cell.stored_bytes()).take_while(|bytes| {
+                let fits = survivor_bytes + bytes <= length - length / TABLE_MARGIN_DIVISOR;
+                survivor_bytes += if fits { *bytes } else { 0 };
+                fits
+            });
+            given.truncate(fitting.count());
+        }
+        survivors.extend_from_slice(&given);
+        survivors.sort_by_key(|copy| copy.cell.address);
+        let bytes: u64 = files.iter().map(|file| file.state.read().bytes).sum();
+        Ok(Compaction {
+            sources,
+            donor: donor_with_end,
+            given,
+            survivors: survivors.into(),
+            copied: None,
+            copied_bytes: 0,
+            cost: Cost { survivor_bytes, freed_bytes: bytes.saturating_sub(survivor_bytes) },
+            ration: None,
+        })
     }
 
     fn conclude(&mut self, result: Result<()>) -> Result<()> {
@@ -161,7 +194,7 @@ impl Copier {
             buffers_left -= self.copy_some(&mut compaction)?;
         }
         if compaction.survivors.is_empty() {
-            self.replace(&compaction.sources)?;
+            self.replace(&compaction)?;
             // Or writers would take it all before the next compaction began.
             let withheld_bytes =
                 compaction.ration.map_or(0, |_| compaction.cost.freed_bytes / 4 * 3);
@@ -194,9 +227,18 @@ impl Copier {
             (count, end) = (count + 1, next.cell.frame().end);
         }
         let blocks = &mut buffer[..(end.next_multiple_of(block_bytes) - start) as usize];
-        let read =
-            if source.file.state.read().is_cached { File::read_into } else { File::read_once };
-        let length = read(&*source.handle, start, blocks).unwrap_or(0);
+        let is_cached = source.file.state.read().is_cached;
+        let length = if is_cached {
+            // Asking the cache again costs less than copying a block of dead values out of it.
+            runs(&survivors.make_contiguous()[..count], block_bytes).try_fold(0, |_, run| {
+                let place = place_of(run);
+                let (from, to) = ((place.start - start) as usize, (place.end - start) as usize);
+                source.handle.read_into(place.start, &mut blocks[from..to]).map(|it| from + it)
+            })
+        } else {
+            source.handle.read_once(start, blocks)
+        };
+        let length = length.unwrap_or(0);
 
         for copy in survivors.drain(..count.max(1)) {
             *copied_bytes += copy.cell.stored_bytes();
@@ -223,14 +265,14 @@ impl Copier {
     }
 
     /// The new file is durable under its final name before any source is deleted.
-    fn replace(&mut self, sources: &[(Arc<ValueFile>, Slot)]) -> Result<()> {
+    fn replace(&mut self, Compaction { sources, donor, given, .. }: &Compaction) -> Result<()> {
         let (output, shared) = (self.output.finish()?, &self.values.0);
         let _turn = shared.restructuring.lock();
         let was_truncated = |(file, end): &(Arc<ValueFile>, Slot)| {
             let state = file.state.read();
             state.name.is_none() || state.end != *end
         };
-        if sources.iter().any(was_truncated) {
+        if sources.iter().chain(donor).any(was_truncated) {
             return output.map_or(Ok(()), |file| file.close_at(Slot(0), &shared.folder));
         }
         if let Some(file) = output {
@@ -238,6 +280,8 @@ impl Copier {
             shared.folder.disk.sync_names()?;
             shared.update(&file);
         }
+        shared.donations.fetch_add(donor.iter().len() as u64, Ordering::SeqCst);
+        given.iter().for_each(Located::mark_dead);
         for (file, _) in sources {
             file.close_at(Slot(0), &shared.folder)?;
             shared.update(file);

@@ -12,7 +12,7 @@
 //!
 //! Each file holds ascending addresses, and its name gives their slots. So opening reads no closed
 //! file, and memory holds only a bit for each value and an address for each block of a table.
-//! Files overlap only after a repair or a crash, until compaction merges them.
+//! Files overlap after a repair or a crash, or where a compaction took a part of one, until they are merged.
 //!
 //! Which values are dead is never stored. The owner says it again and again, with
 //! [`Compactor::release`], and learns from the answer which live ones are missing.

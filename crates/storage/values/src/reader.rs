@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use paxos::Address;
@@ -143,9 +144,9 @@ impl Values {
 
     /// Every copy in `range`: ascending, and for each address the newest first.
     pub(crate) fn locate(&self, range: Range<Address>) -> Result<Vec<Located>> {
-        // A file is deleted only once its survivors are in the catalog.
+        // Survivors leave a file only once their new one is in the catalog, so a second look finds them.
         'again: loop {
-            let mut copies = Vec::new();
+            let (mut copies, donations) = (Vec::new(), self.0.donations.load(Ordering::SeqCst));
             for file in self.0.overlapping(range.clone()) {
                 let Some(found) = file.locate(range.clone(), &self.0.folder)? else {
                     self.0.update(&file);
@@ -153,8 +154,10 @@ impl Values {
                 };
                 copies.extend(found);
             }
-            copies.sort_by_key(|copy| copy.cell.address);
-            return Ok(copies);
+            if self.0.donations.load(Ordering::SeqCst) == donations {
+                copies.sort_by_key(|copy| copy.cell.address);
+                return Ok(copies);
+            }
         }
     }
 
@@ -242,7 +245,7 @@ fn count_within(copies: &[Located], bytes_max: u64) -> usize {
 }
 
 /// Splits `copies` into those that one read each can reach.
-fn runs(copies: &[Located], skipped_bytes_max: u64) -> impl Iterator<Item = &[Located]> {
+pub(crate) fn runs(copies: &[Located], skipped_bytes_max: u64) -> impl Iterator<Item = &[Located]> {
     copies.chunk_by(move |a, b| {
         let skipped = b.cell.frame().start.checked_sub(a.cell.frame().end);
         Arc::ptr_eq(&a.source, &b.source) && skipped.is_some_and(|it| it <= skipped_bytes_max)
@@ -250,6 +253,6 @@ fn runs(copies: &[Located], skipped_bytes_max: u64) -> impl Iterator<Item = &[Lo
 }
 
 /// `run` lies in one file, in order.
-fn place_of(run: &[Located]) -> Range<u64> {
+pub(crate) fn place_of(run: &[Located]) -> Range<u64> {
     run[0].cell.frame().start..run[run.len() - 1].cell.frame().end
 }

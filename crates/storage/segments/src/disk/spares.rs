@@ -23,8 +23,8 @@ const EXTENSION: &str = "spare";
 const LIFE: Duration = Duration::from_secs(5);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 
-/// A busy folder's size swings by a few files of each size. With fewer spares, it frees one at each
-/// low and makes a new one at each high. More would count against the folder's bound.
+/// A busy folder's size swings by a few files of each size, so this many spares are taken in turn.
+/// More would count against the folder's bound for good. Those are taken last, and may expire.
 const IN_CIRCULATION: usize = 6;
 
 /// Spares are freed at once unless the disk has room for this many more like them.
@@ -113,10 +113,9 @@ impl Spares {
         fs::rename(path, &spare)?;
         let (bytes, total_bytes) = (file.metadata()?.len(), self.total_bytes.clone());
         total_bytes.fetch_add(bytes, Relaxed);
-        let (mut queue, now) = (self.queue.lock(), Instant::now());
+        let (mut queue, until) = (self.queue.lock(), Instant::now() + LIFE);
         let former_name = self.remember(path);
-        queue.push_back(Spare { path: spare, former_name, bytes, until: now + LIFE, total_bytes });
-        queue.iter_mut().rev().skip(IN_CIRCULATION).for_each(|surplus| surplus.until = now);
+        queue.push_back(Spare { path: spare, former_name, bytes, until, total_bytes });
         Ok(())
     }
 
@@ -146,8 +145,9 @@ impl Spares {
                 && open_alone(&spare.path).is_some()
         };
         // Of those that fit about equally well, the oldest.
-        let misfit = |&index: &usize| queue[index].bytes.abs_diff(bytes) / (bytes / 16).max(1);
-        let best = (0..queue.len()).filter(|&index| is_usable(&queue[index])).min_by_key(misfit);
+        let misfit = |index: usize| queue[index].bytes.abs_diff(bytes) / (bytes / 16).max(1);
+        let usable = (0..queue.len()).rev().filter(|&index| is_usable(&queue[index]));
+        let best = usable.take(IN_CIRCULATION).min_by_key(|&index| (misfit(index), index));
         match best.and_then(|index| queue.remove(index)) {
             Some(spare) => fs::rename(&spare.path, path),
             None => Ok(()),
@@ -200,15 +200,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn neither_a_surplus_nor_one_of_another_size_is_taken() {
+    fn a_surplus_is_taken_only_when_few_are_left_and_one_of_another_size_never() {
         let folder = tempfile::tempdir().unwrap();
         let (spares, path) = (Spares::new(folder.path()).unwrap(), folder.path().join("file"));
-        for content in ["over", "far too long", "next", "then", "then", "then", "last"] {
+        for content in ["over", "far too long", "next", "then", "then", "then", "then", "last"] {
             fs::write(&path, content).unwrap();
             spares.give(&path, false).unwrap();
         }
-        spares.take(&path, 4).unwrap();
-        assert_eq!(fs::read(&path).unwrap(), b"next");
+        for content in [b"next", b"over", b"then"] {
+            spares.take(&path, 4).unwrap();
+            assert_eq!(fs::read(&path).unwrap(), content);
+        }
     }
 
     #[test]

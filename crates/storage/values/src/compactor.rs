@@ -22,7 +22,7 @@ use segments::Result;
 use crate::choice::{self, Choice, Limits, Size};
 use crate::conversion::{Conversion, Convert};
 use crate::copier::{Cost, Pace};
-use crate::file::ValueFile;
+use crate::file::{Located, ValueFile};
 use crate::load::Load;
 use crate::{Copier, Values};
 
@@ -125,25 +125,24 @@ impl Compactor {
     /// Of the values in `range`, only the ascending `live` ones are needed, now or ever again.
     /// Returns those of them that are absent.
     pub fn release(&mut self, range: Range<Address>, live: &[Address]) -> Result<Vec<Address>> {
-        let (mut absent, mut live, mut start) =
-            (Vec::new(), live.iter().copied().peekable(), range.start);
-        // A file at a time, since a range may hold any number of dead values.
-        while start < range.end.min(Address::END) {
-            let end = range.end.min(Address::first_of(self.values.0.next_start(start.slot)));
-            for copy in self.values.locate(start..end)? {
-                let address = copy.cell.address;
-                absent.extend(std::iter::from_fn(|| live.next_if(|&it| it < address)));
-                // This also drops the older of two copies.
-                if live.next_if_eq(&address).is_none() {
-                    copy.mark_dead();
-                }
-            }
-            start = end;
-        }
+        let is_found =
+            self.values.fold_files(&range, vec![false; live.len()], |is_found, file| {
+                let mut at = live.partition_point(|it| it.slot < file.first);
+                let is_dead = |address| {
+                    at += live[at..].iter().take_while(|&&it| it < address).count();
+                    // This also drops the older of two copies.
+                    live.get(at) != Some(&address) || std::mem::replace(&mut is_found[at], true)
+                };
+                let dead = file.locate_if(range.clone(), &self.values.0.folder, is_dead)?;
+                Ok(dead.map(|dead| dead.iter().for_each(Located::mark_dead)))
+            })?;
         self.has_news = true;
         self.look();
-        absent.extend(live);
-        Ok(absent)
+        Ok(live
+            .iter()
+            .zip(is_found)
+            .filter_map(|(&it, is_found)| (!is_found).then_some(it))
+            .collect())
     }
 
     /// Files are compacted while more than this is known to be dead. The longer a file is left, the

@@ -97,6 +97,16 @@ impl ValueFile {
         range: Range<Address>,
         folder: &Folder,
     ) -> Result<Option<Vec<Located>>> {
+        self.locate_if(range, folder, |_| true)
+    }
+
+    /// Those of them that are `wanted`.
+    pub fn locate_if(
+        self: &Arc<Self>,
+        range: Range<Address>,
+        folder: &Folder,
+        mut wanted: impl FnMut(Address) -> bool,
+    ) -> Result<Option<Vec<Located>>> {
         loop {
             let state = self.state.read();
             let Some(name) = state.name else { return Ok(None) };
@@ -114,7 +124,9 @@ impl ValueFile {
                 continue;
             };
             let source = Arc::new(Source { file: self.clone(), handle });
-            let cells = (skipped..).zip(cells).filter(|&(position, _)| !state.is_dead(position));
+            let cells = (skipped..)
+                .zip(cells)
+                .filter(|&(at, cell)| !state.is_dead(at) && wanted(cell.address));
             let located = |(position, cell)| Located { cell, position, source: source.clone() };
             return Ok(Some(cells.map(located).collect()));
         }

@@ -9,7 +9,7 @@ use paxos::Address;
 use segments::{File, Result};
 
 use crate::Values;
-use crate::file::{self, Located};
+use crate::file::{self, Located, ValueFile};
 
 /// Reading this much more takes about as long as asking a solid-state disk again.
 const SKIPPED_BYTES_MAX: u64 = 16 << 10;
@@ -144,19 +144,32 @@ impl Values {
 
     /// Every copy in `range`: ascending, and for each address the newest first.
     pub(crate) fn locate(&self, range: Range<Address>) -> Result<Vec<Located>> {
-        // Survivors leave a file only once their new one is in the catalog, so a second look finds them.
+        let mut copies = self.fold_files(&range, Vec::new(), |copies, file| {
+            Ok(file.locate(range.clone(), &self.0.folder)?.map(|found| copies.extend(found)))
+        })?;
+        copies.sort_by_key(|copy| copy.cell.address);
+        Ok(copies)
+    }
+
+    /// Visits the files that may hold an address in `range`, the newest first. `visit` returns None
+    /// for one that has been deleted. It begins again whenever a compaction may have moved values:
+    /// they leave a file only once their new one is in the catalog.
+    pub(crate) fn fold_files<T: Clone>(
+        &self,
+        range: &Range<Address>,
+        start: T,
+        visit: impl Fn(&mut T, &Arc<ValueFile>) -> Result<Option<()>>,
+    ) -> Result<T> {
         'again: loop {
-            let (mut copies, donations) = (Vec::new(), self.0.donations.load(Ordering::SeqCst));
+            let (mut sum, donations) = (start.clone(), self.0.donations.load(Ordering::SeqCst));
             for file in self.0.overlapping(range.clone()) {
-                let Some(found) = file.locate(range.clone(), &self.0.folder)? else {
+                if visit(&mut sum, &file)?.is_none() {
                     self.0.update(&file);
                     continue 'again;
-                };
-                copies.extend(found);
+                }
             }
             if self.0.donations.load(Ordering::SeqCst) == donations {
-                copies.sort_by_key(|copy| copy.cell.address);
-                return Ok(copies);
+                return Ok(sum);
             }
         }
     }

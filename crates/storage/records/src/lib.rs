@@ -17,6 +17,7 @@ mod deletion;
 mod erasure;
 mod history;
 mod ids;
+mod keys_by_value;
 pub mod leases;
 mod load;
 mod lost;
@@ -54,6 +55,7 @@ pub use deletion::{finish_delete, is_unfinished_delete};
 pub use erasure::{ERASED_PREFIX_BYTES_MAX, erase_command, list_erasures, prefix_end};
 pub use history::History;
 pub use ids::{ID_BYTES_MAX, IdLimits, RequestId};
+pub use keys_by_value::KeysByValue;
 pub use load::{LOAD_ROWS_MAX, load_command};
 pub use lost::{LostVersion, lost_versions};
 pub use merge::Merge;
@@ -145,7 +147,7 @@ impl Records {
         }
         let was_loading = Counters::load(tx)?.is_loading;
         let history_age = *self.history_age.lock();
-        let reply = load::execute(command, tx, history_age, &self.lease_clock)?;
+        let reply = load::execute(command, tx, history_age, &self.lease_clock, &self.trail)?;
         let has_begun = !was_loading && Counters::load(tx)?.is_loading;
         if let Some(key) = self.shard_key.as_ref().filter(|_| has_begun) {
             shard_key::save(key, tx);

@@ -39,10 +39,12 @@ pub struct Source {
     min_mod_revision: i64,
 }
 
-/// Whether it failed because a revision that it needed has been compacted.
+/// Whether it failed because a revision that it needed has been compacted, or lies within a large
+/// delete. A later one may be read.
 pub fn is_compacted(error: &anyhow::Error) -> bool {
-    let compacted = Rejection::Compacted.to_string();
-    error.downcast_ref::<Failed>().is_some_and(|it| it.status.message() == compacted)
+    let future = Rejection::FutureRevision.to_string();
+    has_code(error, Code::OutOfRange)
+        && error.downcast_ref::<Failed>().is_some_and(|it| it.status.message() != future)
 }
 
 impl Source {
@@ -125,6 +127,11 @@ impl Source {
     /// The present records in etcd's range from `key` to `end`.
     pub async fn count_between(&self, key: Bytes, end: Bytes) -> Result<i64> {
         Ok(self.range(RangeRequest { count_only: true, ..range(key, end, 0) }).await?.count)
+    }
+
+    /// The present record with this key.
+    pub async fn get(&self, key: Bytes) -> Result<Option<KeyValue>> {
+        Ok(self.range(RangeRequest { key, ..Default::default() }).await?.kvs.pop())
     }
 
     /// The records from the key `from` on, in order.

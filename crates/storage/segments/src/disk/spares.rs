@@ -30,12 +30,20 @@ const IN_CIRCULATION: usize = 6;
 /// Spares are freed at once unless the disk has room for this many more like them.
 const ROOM_FACTOR: u64 = 32;
 
-/// Otherwise they are freed in steps that hold the device for about a millisecond.
-const FREE_STEP_BYTES: u64 = 4 << 20;
+/// Otherwise each step frees this part of all that is due. A mebibyte can hold the device for a
+/// millisecond, and all nodes trim at the same moment, so steps are small unless there is a backlog.
+const FREE_STEP_DIVISOR: u64 = 128;
+const FREE_STEP_BYTES_MIN: u64 = 128 << 10;
+const FREE_STEP_BYTES_MAX: u64 = 4 << 20;
 const FREE_PAUSE: Duration = Duration::from_millis(4);
 
-/// Oldest first.
-type Queue = Mutex<VecDeque<Spare>>;
+/// What the sweeper's thread shares.
+struct Stock {
+    /// Oldest first.
+    queue: Mutex<VecDeque<Spare>>,
+    /// Writers may wait while the spares take more.
+    bytes_max: AtomicU64,
+}
 
 struct Spare {
     path: PathBuf,
@@ -47,6 +55,12 @@ struct Spare {
     total_bytes: Arc<AtomicU64>,
 }
 
+impl Spare {
+    fn is_due(&self) -> bool {
+        self.until <= Instant::now()
+    }
+}
+
 impl Drop for Spare {
     fn drop(&mut self) {
         self.total_bytes.fetch_sub(self.bytes, Relaxed);
@@ -54,7 +68,7 @@ impl Drop for Spare {
 }
 
 pub struct Spares {
-    queue: Arc<Queue>,
+    stock: Arc<Stock>,
     total_bytes: Arc<AtomicU64>,
     sweeper: Thread,
     /// Also of one that has left the queue, and is being freed.
@@ -64,11 +78,11 @@ pub struct Spares {
 impl Spares {
     /// Those that an earlier run left in `folder` are only freed.
     pub fn new(folder: &Path) -> io::Result<Self> {
-        let queue = Arc::new(Queue::default());
+        let stock = Arc::new(Stock { queue: Mutex::default(), bytes_max: u64::MAX.into() });
         let unknown = Arc::<str>::from("");
         for entry in descriptors::wait_for(|| fs::read_dir(folder))? {
             let path = entry?.path();
-            queue.lock().extend(is_spare(&path).then(|| Spare {
+            stock.queue.lock().extend(is_spare(&path).then(|| Spare {
                 path,
                 former_name: unknown.clone(),
                 bytes: 0,
@@ -76,12 +90,12 @@ impl Spares {
                 total_bytes: Arc::default(),
             }));
         }
-        let swept = Arc::downgrade(&queue);
+        let swept = Arc::downgrade(&stock);
         let sweeper =
             std::thread::Builder::new().name("spares".into()).spawn(move || sweep(&swept))?;
         let former_names = Mutex::new(vec![Arc::downgrade(&unknown)]);
         Ok(Self {
-            queue,
+            stock,
             total_bytes: Arc::default(),
             sweeper: sweeper.thread().clone(),
             former_names,
@@ -113,7 +127,7 @@ impl Spares {
         fs::rename(path, &spare)?;
         let (bytes, total_bytes) = (file.metadata()?.len(), self.total_bytes.clone());
         total_bytes.fetch_add(bytes, Relaxed);
-        let (mut queue, until) = (self.queue.lock(), Instant::now() + LIFE);
+        let (mut queue, until) = (self.stock.queue.lock(), Instant::now() + LIFE);
         let former_name = self.remember(path);
         queue.push_back(Spare { path: spare, former_name, bytes, until, total_bytes });
         Ok(())
@@ -123,7 +137,8 @@ impl Spares {
     /// thread is at the spares, since that one may be waiting for the disk. Returns what
     /// they take until then.
     pub fn limit(&self, bytes_max: u64) -> u64 {
-        let (mut queue, mut bytes) = (self.queue.try_lock(), 0);
+        self.stock.bytes_max.store(bytes_max, Relaxed);
+        let (mut queue, mut bytes) = (self.stock.queue.try_lock(), 0);
         for spare in queue.iter_mut().flat_map(|queue| queue.iter_mut().rev()) {
             bytes += spare.bytes;
             if bytes > bytes_max {
@@ -136,11 +151,10 @@ impl Spares {
 
     /// Moves a spare to `path`, if there is one of between half and twice `bytes`.
     pub fn take(&self, path: &Path, bytes: u64) -> io::Result<()> {
-        let mut queue = self.queue.lock();
+        let mut queue = self.stock.queue.lock();
         let is_usable = |spare: &Spare| {
-            spare.until > Instant::now()
-                // Only the log knows to cut old entries off the end of a file that is left open.
-                && Path::new(&*spare.former_name).extension() == path.extension()
+            // Only the log knows to cut old entries off the end of a file that is left open.
+            Path::new(&*spare.former_name).extension() == path.extension()
                 && (bytes / 2..=2 * bytes).contains(&spare.bytes)
                 && open_alone(&spare.path).is_some()
         };
@@ -159,28 +173,41 @@ pub fn is_spare(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension == EXTENSION)
 }
 
-fn sweep(queue: &Weak<Queue>) {
-    while let Some(queue) = queue.upgrade() {
-        let stale = queue.lock().pop_front_if(|spare| spare.until <= Instant::now());
+fn sweep(stock: &Weak<Stock>) {
+    while let Some(stock) = stock.upgrade() {
+        let stale = stock.queue.lock().pop_front_if(|spare| spare.is_due());
         match stale {
             // One that cannot be freed now is tried again after the next start.
-            Some(spare) => _ = free(&spare.path),
+            Some(spare) => _ = stock.free(&spare),
             None => std::thread::park_timeout(SWEEP_INTERVAL),
         }
     }
 }
 
-fn free(spare: &Path) -> io::Result<()> {
-    let alone = open_alone(spare);
-    fs::remove_file(spare)?;
-    let Some(file) = alone else { return Ok(()) };
-    while let Some(length) = file.metadata()?.len().checked_sub(FREE_STEP_BYTES)
-        && has_room(&file)?
-    {
-        file.set_len(length)?;
-        std::thread::sleep(FREE_PAUSE);
+impl Stock {
+    fn free(&self, spare: &Spare) -> io::Result<()> {
+        let alone = open_alone(&spare.path);
+        fs::remove_file(&spare.path)?;
+        let Some(file) = alone else { return Ok(()) };
+        let mut length = file.metadata()?.len();
+        while let Some(rest) = length.checked_sub(self.step_bytes(spare, length))
+            && has_room(&file)?
+        {
+            length = rest / FREE_STEP_BYTES_MIN * FREE_STEP_BYTES_MIN;
+            file.set_len(length)?;
+            std::thread::sleep(FREE_PAUSE);
+        }
+        Ok(())
     }
-    Ok(())
+
+    fn step_bytes(&self, spare: &Spare, length: u64) -> u64 {
+        if spare.total_bytes.load(Relaxed) > self.bytes_max.load(Relaxed) {
+            return FREE_STEP_BYTES_MAX;
+        }
+        let waiting: u64 =
+            self.queue.lock().iter().filter(|it| it.is_due()).map(|it| it.bytes).sum();
+        ((length + waiting) / FREE_STEP_DIVISOR).clamp(FREE_STEP_BYTES_MIN, FREE_STEP_BYTES_MAX)
+    }
 }
 
 /// None if anyone else could see the file change: a reader, who holds a shared lock, or a backup

@@ -1,20 +1,18 @@
-"""What a disk does without a cluster: the most that it takes, and its waits in the rhythm of the peak."""
+"""How long a disk makes seven acceptors wait at the peak, with no cluster beside it."""
 
 import bisect
 import contextlib
 import mmap
 import os
-import sys
 import tempfile
 import time
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
-PIECE_BYTES = 256 << 10
+from roofline import PIECE_BYTES
+
 RECORD_BYTES = 8 << 10
-FILE_BYTES = 64 << 20
-NODES = 10
 ACCEPTORS = 7
 # An acceptor's third of 40,000 records of 8 KiB a second, in pieces.
 BATCHES_PER_SECOND = 430
@@ -37,24 +35,6 @@ def direct_file(path: str) -> Iterator[int]:
         yield file
     finally:
         os.close(file)
-
-
-def megabytes_per_second(folder: Path, seconds: float) -> dict[str, float]:
-    """Ten threads, each with direct writes and a sync for each, or with direct reads."""
-
-    def rate(path: str, job: str) -> float:
-        with piece_of_noise() as piece, direct_file(path) as file:
-            span = sys.maxsize if job == "new" else min(FILE_BYTES, os.fstat(file).st_size)
-            moved, end = 0, time.time() + seconds / 3
-            while time.time() < end:
-                moved += (os.preadv if job == "read" else os.pwritev)(file, [piece], moved % span)
-                if job != "read":
-                    os.fdatasync(file)
-            return moved / (seconds / 3)
-
-    with tempfile.TemporaryDirectory(dir=folder) as own, ThreadPoolExecutor(NODES) as pool:
-        paths = [f"{own}/{node}" for node in range(NODES)]
-        return {job: sum(pool.map(rate, paths, [job] * NODES)) / 1e6 for job in ["new", "over", "read"]}
 
 
 def vote(path: str, began: float, seconds: float) -> list[float]:

@@ -33,6 +33,8 @@ pub(crate) struct Shared {
     /// Held by a truncation, and by a compaction while it puts its file in place.
     pub restructuring: Mutex<()>,
     next_serial: AtomicU64,
+    /// Rises once a new file with a donor's values is in the catalog, before they die in the donor.
+    pub donations: AtomicU64,
     pub damaged: Mutex<Vec<Address>>,
     /// While compaction is far behind: the size that the files should not pass.
     pub ceiling_bytes: AtomicU64,
@@ -118,12 +120,12 @@ impl Values {
         self.0.withheld_bytes.load(Ordering::Relaxed)
     }
 
-    /// What the folder holds besides [`Values::bytes_on_disk`]: a compaction's new file, and the
-    /// part of each recycled file that is yet to be written over.
+    /// What the folder holds besides [`Values::bytes_on_disk`], or will before it takes another
+    /// spare: a compaction's new file, and the part of each open file that is yet to be written.
     pub fn unfinished_bytes(&self) -> u64 {
         let unfilled = |file: &Arc<ValueFile>| {
             let state = file.state.read();
-            state.recycled_bytes.saturating_sub(state.bytes)
+            state.recycled_bytes.max(self.0.options.file_bytes).saturating_sub(state.bytes)
         };
         let unfilled_bytes: u64 = self.0.catalog.read().open.iter().map(unfilled).sum();
         unfilled_bytes + self.0.partial_bytes.load(Ordering::Relaxed)
@@ -181,6 +183,7 @@ impl Values {
             catalog: RwLock::default(),
             restructuring: Mutex::default(),
             next_serial: names.iter().map(|(name, _)| name.serial + 1).max().unwrap_or(0).into(),
+            donations: 0.into(),
             damaged: Mutex::default(),
             ceiling_bytes: u64::MAX.into(),
             withheld_bytes: 0.into(),

@@ -60,4 +60,4 @@ One run of `scripts/audit-speed /dev/shm 100000 80000 15`: 1.54 million calls to
 
 ## Left undone
 
-Backups do not hold the trail. A watch is recorded by its range, and not by each event that it was sent. The expiry of a lease is not recorded. The trail has no mutants.
+A watch is recorded by its range, and not by each event that it was sent. The expiry of a lease is not recorded. The trail has no mutants.

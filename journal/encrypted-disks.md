@@ -102,4 +102,5 @@ The peak was not measured, nor an index that is larger than its cache, where eac
 - `promise-check` used the keepers' clear files as the control of its search. It would have stopped judging that promise, and not failed.
 - Two tests of passing shortages set a quota by a node's file. Once [only committed limits cost history](slips.md) they could no longer fail, so they now commit it.
 - The search after an upgrade failed once for lack of anything to find. A standby that started late had missed the first pass over the headers, and was killed just as it started over.
-- An independent review found that `disk-key rotate` reported success on a rotten keyring. It also asked that a *missing* keyring stop the start. That stays damage, like a missing index: no key can cure it.
+- An independent review found that `disk-key rotate` reported success on a rotten keyring. It also asked that a *missing* keyring stop the start. At first that stayed damage, since no key can cure it.
+  But a copy that leaves out one small file is a likelier cause than a disk that loses it, and the same slip on all three keepers would erase every keeper's log at once. It now stops the start. A *rotten* keyring still costs a refill.

@@ -47,6 +47,23 @@ That also covers a damaged end of the backup, behind which a later erasure could
 
 The prefix is kept in the clear, inside the encryption. A hash would not hide a patient's number, since all can be tried.
 
+## With `shamir`
+
+A keeper stores a value's key beside it, so the pass left large values readable. The command said so, and succeeded.
+
+| option | why not |
+|---|---|
+| Derive the noise from a second key | Values that were dealt before need the old key for life. |
+| `redeal` | Seven times all the bytes across the WAN, and a file with old and new values still waits. |
+| Overwrite the key in place | Everything counts on a file's bytes never changing, and a torn block would harm its neighbours. |
+| **After each pass, rewrite the files that hold a dead value** | Chosen. It is local, and reuses the paced conversion of old files. |
+
+A keeper does not know which dead values were erased, so after uniform overwrites that is every file: nine hours for 2 TB, by arithmetic. It takes a file only while no compaction runs, since one that has
+chosen its survivors would carry the dead into a file that is already passed. It recycles no file meanwhile. The price is a release that ends early, which providers see.
+With ten of 10,000 records erased, each keeper's files went from 10,000 values to 9,990 before the acceptors had purged theirs, at 12 s.
+
+Reading that code showed that a spare file of *values* counted as holding the oldest entries. So `erase` could have waited for as long as a load kept the compactor busy. A run at 2,500 writes/s had no spares, and did not show it.
+
 ## Speed
 
 One run of `scripts/audit-speed /dev/shm 100000 80000 15` on a 32-core VM, at a4c2feab: one patient was unreadable after 1.16 s, and off all disks 0.5 s later (10.5 s on a small, fresh cluster).
@@ -56,6 +73,5 @@ The eight mutants of `mutants/erasure.toml` apply, but have not been run.
 
 ## Left undone
 
-- With `shamir` a keeper stores a value's key beside it. Erasing that needs a forced compaction of the files concerned, and of the open one. The command says so instead.
 - Marks of branches keep partitions' names. Keepers remember marks, so removing one could let a range pass over a key.
 - No pass over 2 TB of headers was timed.

@@ -34,9 +34,10 @@ const NEXT_MANIFEST: &str = "next";
 /// Each table holds its file open: 500 million rows of 50 bytes make about 400.
 const TABLE_BYTES: u64 = if cfg!(test) { 16 << 10 } else { 64 << 20 };
 
-/// A merge takes another thread for each so many of its backlog. At a steady load it has one.
-const BACKLOG_PER_LANE: usize = 6;
-const LANES_MAX: usize = 5;
+/// A merge doubles its threads for each so many of its backlog. At a steady load it has one.
+const BACKLOG_PER_DOUBLING: usize = 6;
+/// Few merges have more parts than that allows.
+const DOUBLINGS_MAX: usize = 4;
 
 /// Clones share it. One thread may add to it while another merges.
 #[derive(Clone)]
@@ -183,7 +184,7 @@ impl Tree {
             // A part is a little larger if its blocks straddle its ends.
             self.write_run(items, TABLE_BYTES * 5 / 4).map_err(|error| _ = failure.set(error)).ok()
         };
-        let lanes = LANES_MAX.min(1 + self.backlog() / BACKLOG_PER_LANE);
+        let lanes = 1 << DOUBLINGS_MAX.min(self.backlog() / BACKLOG_PER_DOUBLING);
         let unless_failed = |range| failure.get().map_or_else(|| write_part(range), |_| None);
         let mut new = Unlisted::default();
         for mut part in map_in_lanes(&merge.parts(TABLE_BYTES), lanes, unless_failed).flatten() {

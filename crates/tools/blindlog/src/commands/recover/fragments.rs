@@ -12,6 +12,8 @@ use super::source::{Fragments, Source};
 use crate::output::counted;
 
 const VALUES_PER_TASK: usize = 32;
+/// One thread reads and checks about 1 GB/s, and nothing is rebuilt meanwhile.
+const READS_PER_FOLDER: usize = 4;
 
 /// It is asked for ascending addresses, reads all folders at once, and rebuilds on every core.
 pub struct FragmentPass<'a> {
@@ -86,10 +88,15 @@ impl<'a> FragmentPass<'a> {
 }
 
 impl SourceReader<'_> {
-    fn read(&mut self, addresses: &[Address], length: impl Fn(Address) -> usize) -> Vec<Fragment> {
+    fn read(
+        &mut self,
+        addresses: &[Address],
+        length: impl Fn(Address) -> usize + Sync,
+    ) -> Vec<Fragment> {
         let Ok(fragments) = &self.fragments else { return Vec::new() };
-        let read = fragments.read(addresses, length);
-        read.map_err(|error| self.fragments = Err(error)).unwrap_or_default()
+        let parts = addresses.par_chunks(addresses.len().div_ceil(READS_PER_FOLDER).max(1));
+        let read: Result<Vec<_>> = parts.map(|part| fragments.read(part, &length)).collect();
+        read.map_err(|error| self.fragments = Err(error)).unwrap_or_default().concat()
     }
 
     /// A folder that is merely behind has been blamed for its shares already.

@@ -262,11 +262,18 @@ func (t *trial) passOverHeaders() error {
 	if !*pass {
 		return nil
 	}
+	leader, err := t.cluster.Leader()
+	if err != nil {
+		return err
+	}
+	const busy = `blindlog_busy_seconds_total{shard="0",stage="executor"}`
+	before, beforeErr := leader.Metric(busy)
 	began := time.Now()
 	if output, err := exec.Command(cluster.Binary(), "redeal", "--config", t.cluster.Config()).CombinedOutput(); err != nil {
 		return fmt.Errorf("redeal: %w: %s", err, output)
 	}
 	took := time.Since(began).Seconds()
-	fmt.Printf("a pass over the headers took %.1f s, %.0f records a second\n", took, float64(*records)/took)
-	return nil
+	after, afterErr := leader.Metric(busy)
+	fmt.Printf("a pass over the headers took %.1f s, %.0f records a second, and %.1f s of the executor\n", took, float64(*records)/took, after-before)
+	return errors.Join(beforeErr, afterErr)
 }

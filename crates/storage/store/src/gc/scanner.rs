@@ -20,6 +20,8 @@ const READY_JOBS_MAX: u64 = 12;
 const JUDGING_JOBS_MAX: usize = 8;
 /// What was read is judged in jobs of about this many rows.
 const JUDGED_ROWS: usize = CHUNK_ROWS_MAX / 2;
+/// No more are judged while this many wait. The executor seeks each in all that was written since.
+const READY_ROWS_MAX: usize = 2 * CHUNK_ROWS_MAX;
 
 /// Belongs to one executor, which must be given every chunk that is taken, in order.
 pub struct Scanner {
@@ -127,7 +129,10 @@ impl Scanner {
     }
 
     fn next_judging(&mut self) -> Option<Task> {
-        let first = self.unjudged.pop_front_if(|_| self.judging.len() < JUDGING_JOBS_MAX)?;
+        let ready_rows = || self.ready.iter().map(|chunk| chunk.rows.len()).sum::<usize>();
+        let is_due =
+            |_: &mut _| self.judging.len() < JUDGING_JOBS_MAX && ready_rows() < READY_ROWS_MAX;
+        let first = self.unjudged.pop_front_if(is_due)?;
         self.judging.insert(first.slots.start, None);
         let (mut rows, mut chunks) = (first.rows.len(), vec![first]);
         while let Some(next) = self.unjudged.pop_front_if(|_| rows < JUDGED_ROWS) {

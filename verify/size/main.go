@@ -15,6 +15,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"time"
 
@@ -266,7 +267,7 @@ func (t *trial) passOverHeaders() error {
 	if err != nil {
 		return err
 	}
-	const busy = `blindlog_busy_seconds_total{shard="0",stage="executor"}`
+	busy := regexp.QuoteMeta(`busy_seconds_total{shard="0",stage="executor"}`)
 	before, beforeErr := leader.Metric(busy)
 	began := time.Now()
 	if output, err := exec.Command(cluster.Binary(), "redeal", "--config", t.cluster.Config()).CombinedOutput(); err != nil {

@@ -51,7 +51,20 @@ which suggests that it falls behind and is fed what it had been sent already. We
 
 ## Faults
 
-[The manual](../docs/separate-machines.md#results) has the run of 4105a232. Two builds from shortly before it met the same partition and five power cuts, with other pairs of acceptors staying down. They had 215,197 and 188,700 acknowledged writes,
+This is 4105a232, at 3,000 requests a second. The first five rows are one run with [the tuning for cleaning](../docs/separate-machines.md#power-loss-during-garbage-collection), in which every node compacted in over half of the seconds. It had 198,008 acknowledged writes, and every record was read back from every keeper.
+These VMs keep direct writes, so the run does not test their sync.
+
+| fault | result |
+|---|---|
+| Site-a is cut off for 15 s | The usual latency 0.5 s after the heal |
+| Site-b, or site-a, loses power | Every keeper saves writes 0.6 and 0.8 s after its start |
+| All acceptors do | 1.4 s |
+| All ten | 1.5 s |
+| All ten, and two acceptors stay down | 2.0 s |
+| The leader's link is capped at 50 Mbit/s | It is replaced after 2.1 s. The usual latency returned after 0.5 s, but **took 11 s in both runs** of a build just before. |
+| The leader loses 10% of its packets, in that earlier build | It is replaced after 1.9 s, and the usual latency returns at once. |
+
+Two builds from shortly before it met the same partition and five power cuts, with other pairs of acceptors staying down. They had 215,197 and 188,700 acknowledged writes,
 lost none, and served again within 1.8 s. The first of them still counted as failed: we had left the providers' monitors on 127.0.0.1, so the check could not see them clean.
 
 **A cap of 50 Mbit/s on the leader missed its promise in two runs of three.** The leader was always replaced within 2.1 s, and nothing failed from a second after the cap was lifted.

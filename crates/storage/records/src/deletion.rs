@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use etcd_proto::{DeleteRangeRequest, DeleteRangeResponse, RangeRequest};
+use etcd_proto::{DeleteRangeRequest, DeleteRangeResponse, KeyValue, RangeRequest};
 use prost::Message;
 use serde::{Deserialize, Serialize};
 use store::{Error, Transaction, View};
@@ -153,6 +153,24 @@ pub(crate) fn check_past(
     let is_intact = range.key >= deletion.start
         && counter.count(deletion.start, Some(&successor(&range.key)))? > 0;
     if is_intact { Ok(()) } else { Err(Rejection::WithinDelete { before, last }.into()) }
+}
+
+/// Each deletion whose pieces come at `revision` or later, as one change at the first revision that
+/// could have a piece. A backup that has it never restores a part of the range. None if one is forgotten.
+pub(crate) fn whole_ranges(
+    view: &impl View,
+    counters: &Counters,
+    revision: i64,
+) -> Result<Option<Vec<KeyValue>>, Error> {
+    let finished = Ends::load(view)?.0.into_iter().rev().filter(|it| it.0 + 1 >= revision);
+    let mut changes = Vec::new();
+    for key in finished.map(finished_key).chain(counters.is_deleting.then(|| ROW.to_vec())) {
+        let Some(row) = view.get(&key)? else { return Ok(None) };
+        let Deletion { revision: before, start: key, end: range_end, .. } = rows::decode(&row)?;
+        changes.push(KeyValue { key, range_end, mod_revision: before + 1, ..Default::default() });
+    }
+    changes.retain(|it| it.mod_revision >= revision);
+    Ok(Some(changes))
 }
 
 /// Drops the ranges of the deletions that ended in these revisions, which the sweep has reached.

@@ -6,7 +6,7 @@
 //! | `b` + partition |          |           |
 //! | `c`         | [`Counters`] |           |
 //! | `e`, and more | [erasures](crate::erasure) | |
-//! | `d`, `de`   | [large deletes](crate::deletion) | |
+//! | `d`, and more | [large deletes](crate::deletion) | |
 //! | `i`, and more | [request ids](crate::ids) | |
 //! | `k` + key   | [`Latest`]   |           |
 //! | `l`         | the state of [a load](crate::load) | |
@@ -281,6 +281,11 @@ impl Latest {
     ) -> Result<(), Error> {
         let row_keys: Vec<_> = keys.map(|key| latest_key(key)).collect();
         tx.prefetch(&row_keys.iter().map(|row_key| &row_key[..]).collect::<Vec<_>>())
+    }
+
+    pub fn prefetch_range(tx: &mut Transaction, key: &[u8], range_end: &[u8]) -> Result<(), Error> {
+        let (start, end) = latest_range(key, open_end(range_end));
+        if start < end { tx.prefetch_range(&start, &end) } else { Ok(()) }
     }
 
     /// In the order of their keys. `range_end` is as in etcd: empty for `key` alone, and a zero

@@ -21,7 +21,7 @@ use store::{Error, Meter, Metered, Payload, View};
 use crate::clock::Clock;
 use crate::response::{self, EVENTS, header, key_value};
 use crate::rows::{Counters, Facts, Latest, Record, Stamp, Version};
-use crate::{Budget, Failure, Rejection, check_range};
+use crate::{Budget, Failure, check_range, deletion};
 pub use encoded::EncodedPage;
 use erased::Erased;
 pub use erased::MISSED_ERASURE;
@@ -140,6 +140,10 @@ pub fn revision(view: &impl View) -> Result<i64, Failure> {
     Ok(Counters::for_client(view)?.revision)
 }
 
+fn is_backup(watch: &WatchCreateRequest) -> bool {
+    watch.last_revision > 0
+}
+
 fn last_revision(watch: &WatchCreateRequest) -> i64 {
     if watch.last_revision > 0 { watch.last_revision } else { i64::MAX }
 }
@@ -192,7 +196,7 @@ fn visit_page(
     recent: Option<&Recent>,
     watch: &WatchCreateRequest,
     page_bytes: usize,
-    visit: &mut dyn FnMut(Event) -> Result<(), Rejection>,
+    visit: &mut dyn FnMut(Event) -> Result<(), Failure>,
 ) -> Result<WatchResponse, Failure> {
     check_branches(view, watch)?;
     let counters = Counters::for_client(view)?;
@@ -208,6 +212,25 @@ fn visit_page(
             ..compacted(&counters, watch.start_revision + 1)
         });
     }
+    let ranges = match is_backup(watch) {
+        true => deletion::whole_ranges(view, &counters, watch.start_revision)?,
+        false => Some(Vec::new()),
+    };
+    let Some(mut ranges) = ranges.map(|it| it.into_iter().peekable()) else {
+        return Ok(compacted(&counters, counters.compacted));
+    };
+    let visit = &mut |event: Event| {
+        let (revision, date) =
+            event.kv.as_ref().map_or((0, 0), |it| (it.mod_revision, it.written_before));
+        while let Some(mut range) = ranges.next_if(|it| it.mod_revision <= revision) {
+            // Without a date, it would count from the change before it, however long ago that was.
+            range.written_before = if date > 0 { date } else { next_date(view, revision)? };
+            if is_in_range(&range.key, watch) {
+                visit(Event { r#type: EventType::Delete.into(), kv: Some(range), prev_kv: None })?;
+            }
+        }
+        visit(event)
+    };
     let page = Page { view, watch, erased, compacted: counters.compacted, page_bytes, visit };
     if let Some(recent) = recent {
         return page.fill(recent.changes(watch.start_revision).map(Ok), recent.revision());
@@ -227,6 +250,13 @@ fn visit_page(
     page.fill(first.into_iter().map(Ok).chain(changes), counters.revision)
 }
 
+/// The second before which the first change from `revision` on was written. A stand-in has none itself.
+fn next_date(view: &impl View, revision: i64) -> Result<u64, Error> {
+    let next = Version::scan(view, Stamp { revision, change: 0 }).next().transpose()?;
+    let reading_at = Clock::readings(view)?;
+    Ok(next.map_or(0, |(.., version)| reading_at(version.written_at_seconds) + 1))
+}
+
 /// As [`PAGE_BYTES`] counts it.
 fn event_bytes(event: &Event) -> usize {
     size_of::<Event>() + event.encoded_len()
@@ -238,7 +268,7 @@ struct Page<'a, V> {
     erased: Erased,
     compacted: i64,
     page_bytes: usize,
-    visit: &'a mut dyn FnMut(Event) -> Result<(), Rejection>,
+    visit: &'a mut dyn FnMut(Event) -> Result<(), Failure>,
 }
 
 impl<V: View> Page<'_, V> {

@@ -48,6 +48,9 @@ const BATCHES_PER_COMMIT: u32 = 8;
 /// However few commands fitted in the last run, this many are offered to the next.
 const RUN_COMMANDS_MIN: usize = 64;
 
+/// A slot is worth its cost with this many commands, however small they are.
+const WORTHWHILE_COMMANDS: usize = 128;
+
 /// All the runs that are out take some 40 ms, or 12,000 puts. That long, one client's flood can keep
 /// another's write waiting.
 const RUN_KEYS: usize = (128 << 10) / RUNS_MAX;
@@ -328,8 +331,12 @@ impl Proposer {
         if credit_bytes == 0 {
             return Awaited::Space;
         }
-        // A narrow window gets one run at a time. A second would make a slot of the few bytes left.
-        let has_credit = credit_bytes > self.runs.bytes() + tuning.batch_bytes_max;
+        // Runs share the credit, so that their lookups overlap. A narrow window gets one at a time,
+        // since a second would make a slot of the few bytes left.
+        let mean_bytes = self.queue.bytes() / self.queue.len().max(1);
+        let worthwhile_bytes = tuning.batch_bytes_max.min(WORTHWHILE_COMMANDS * mean_bytes);
+        let share_bytes = worthwhile_bytes.max(credit_bytes / RUNS_MAX);
+        let has_credit = credit_bytes > self.runs.bytes() + worthwhile_bytes;
         if !self.runs.is_empty() && !has_credit || slots_free <= self.runs.len() {
             return Awaited::Executor;
         }
@@ -352,7 +359,7 @@ impl Proposer {
         let has_work = admissible > 0 && !self.queue.is_empty();
         // A chunk goes along with it: a run of its own would cost every acceptor another sync.
         let pause = if admissible == 0 && has_chunk
-            || has_work && self.queue.bytes() >= tuning.batch_bytes_max
+            || has_work && self.queue.bytes() >= tuning.batch_bytes_max.min(share_bytes)
         {
             Duration::ZERO
         } else if has_work {
@@ -378,7 +385,8 @@ impl Proposer {
         }
 
         let bytes_max = (credit_bytes - self.runs.bytes()).min(MESSAGE_BYTES);
-        let writes = self.queue.take(admissible.min(self.run_commands_max), bytes_max);
+        let writes =
+            self.queue.take(admissible.min(self.run_commands_max), bytes_max.min(share_bytes));
         self.taken.report(&writes, leader.ballot(), cx);
         let commands = writes.iter().map(|queued| queued.write.command.clone()).collect();
         self.executed_at = cx.now;

@@ -19,10 +19,10 @@ use std::time::Duration;
 use paxos::{Address, Slot};
 use segments::Result;
 
-use crate::choice::{self, Limits, Size};
+use crate::choice::{self, Choice, Limits, Size};
 use crate::conversion::{Conversion, Convert};
 use crate::copier::{Cost, Pace};
-use crate::file::ValueFile;
+use crate::file::{Located, ValueFile};
 use crate::load::Load;
 use crate::name::End;
 use crate::{Copier, Values};
@@ -126,25 +126,24 @@ impl Compactor {
     /// Of the values in `range`, only the ascending `live` ones are needed, now or ever again.
     /// Returns those of them that are absent.
     pub fn release(&mut self, range: Range<Address>, live: &[Address]) -> Result<Vec<Address>> {
-        let (mut absent, mut live, mut start) =
-            (Vec::new(), live.iter().copied().peekable(), range.start);
-        // A file at a time, since a range may hold any number of dead values.
-        while start < range.end.min(Address::END) {
-            let end = range.end.min(Address::first_of(self.values.0.next_start(start.slot)));
-            for copy in self.values.locate(start..end)? {
-                let address = copy.cell.address;
-                absent.extend(std::iter::from_fn(|| live.next_if(|&it| it < address)));
-                // This also drops the older of two copies.
-                if live.next_if_eq(&address).is_none() {
-                    copy.mark_dead();
-                }
-            }
-            start = end;
-        }
+        let is_found =
+            self.values.fold_files(&range, vec![false; live.len()], |is_found, file| {
+                let mut at = live.partition_point(|it| it.slot < file.first);
+                let is_dead = |address| {
+                    at += live[at..].iter().take_while(|&&it| it < address).count();
+                    // This also drops the older of two copies.
+                    live.get(at) != Some(&address) || std::mem::replace(&mut is_found[at], true)
+                };
+                let dead = file.locate_if(range.clone(), &self.values.0.folder, is_dead)?;
+                Ok(dead.map(|dead| dead.iter().for_each(Located::mark_dead)))
+            })?;
         self.has_news = true;
         self.look();
-        absent.extend(live);
-        Ok(absent)
+        Ok(live
+            .iter()
+            .zip(is_found)
+            .filter_map(|(&it, is_found)| (!is_found).then_some(it))
+            .collect())
     }
 
     /// Releases the first of `slots`, about a file of them, and has each file rewritten that then holds
@@ -320,7 +319,7 @@ impl Compactor {
             let free_bytes = self.values.0.folder.disk.free_bytes()?;
             if let Some(at) = conversion.choose(&files, free_bytes / 2) {
                 // It has a pace of its own.
-                (chosen, earned_bytes) = (Some(at..at + 1), f64::INFINITY);
+                (chosen, earned_bytes) = (Some((at..at + 1).into()), f64::INFINITY);
             }
         }
         let Some(chosen) = chosen else {
@@ -328,7 +327,8 @@ impl Compactor {
             return Ok(());
         };
         let copier = self.copier.as_mut().expect("it is not lent");
-        let cost = copier.begin(&files[chosen])?;
+        let donor = chosen.has_donor.then(|| &files[chosen.sources.end]);
+        let cost = copier.begin(&files[chosen.sources], donor)?;
         (self.plan, self.has_news) = (Plan { cost, due_from: None, earned_bytes }, true);
         self.renew_pace();
         Ok(())
@@ -342,7 +342,7 @@ impl Compactor {
         self.copier.iter_mut().for_each(|it| it.set_pace(pace));
     }
 
-    fn choose(&self, sizes: &[Size], need: Need) -> Result<Option<Range<usize>>> {
+    fn choose(&self, sizes: &[Size], need: Need) -> Result<Option<Choice>> {
         let (dead, disk) = (choice::dead(sizes), &self.values.0.folder.disk);
         let copied_per_freed = match need {
             _ if dead.is_some() => return Ok(dead),

@@ -2,13 +2,14 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use paxos::Address;
 use segments::{File, Result};
 
 use crate::Values;
-use crate::file::{self, Located};
+use crate::file::{self, Located, ValueFile};
 
 /// Reading this much more takes about as long as asking a solid-state disk again.
 const SKIPPED_BYTES_MAX: u64 = 16 << 10;
@@ -143,18 +144,33 @@ impl Values {
 
     /// Every copy in `range`: ascending, and for each address the newest first.
     pub(crate) fn locate(&self, range: Range<Address>) -> Result<Vec<Located>> {
-        // A file is deleted only once its survivors are in the catalog.
+        let mut copies = self.fold_files(&range, Vec::new(), |copies, file| {
+            Ok(file.locate(range.clone(), &self.0.folder)?.map(|found| copies.extend(found)))
+        })?;
+        copies.sort_by_key(|copy| copy.cell.address);
+        Ok(copies)
+    }
+
+    /// Visits the files that may hold an address in `range`, the newest first. `visit` returns None
+    /// for one that has been deleted. It begins again whenever a compaction may have moved values:
+    /// they leave a file only once their new one is in the catalog.
+    pub(crate) fn fold_files<T: Clone>(
+        &self,
+        range: &Range<Address>,
+        start: T,
+        visit: impl Fn(&mut T, &Arc<ValueFile>) -> Result<Option<()>>,
+    ) -> Result<T> {
         'again: loop {
-            let mut copies = Vec::new();
+            let (mut sum, donations) = (start.clone(), self.0.donations.load(Ordering::SeqCst));
             for file in self.0.overlapping(range.clone()) {
-                let Some(found) = file.locate(range.clone(), &self.0.folder)? else {
+                if visit(&mut sum, &file)?.is_none() {
                     self.0.update(&file);
                     continue 'again;
-                };
-                copies.extend(found);
+                }
             }
-            copies.sort_by_key(|copy| copy.cell.address);
-            return Ok(copies);
+            if self.0.donations.load(Ordering::SeqCst) == donations {
+                return Ok(sum);
+            }
         }
     }
 
@@ -242,7 +258,7 @@ fn count_within(copies: &[Located], bytes_max: u64) -> usize {
 }
 
 /// Splits `copies` into those that one read each can reach.
-fn runs(copies: &[Located], skipped_bytes_max: u64) -> impl Iterator<Item = &[Located]> {
+pub(crate) fn runs(copies: &[Located], skipped_bytes_max: u64) -> impl Iterator<Item = &[Located]> {
     copies.chunk_by(move |a, b| {
         let skipped = b.cell.frame().start.checked_sub(a.cell.frame().end);
         Arc::ptr_eq(&a.source, &b.source) && skipped.is_some_and(|it| it <= skipped_bytes_max)
@@ -250,6 +266,6 @@ fn runs(copies: &[Located], skipped_bytes_max: u64) -> impl Iterator<Item = &[Lo
 }
 
 /// `run` lies in one file, in order.
-fn place_of(run: &[Located]) -> Range<u64> {
+pub(crate) fn place_of(run: &[Located]) -> Range<u64> {
     run[0].cell.frame().start..run[run.len() - 1].cell.frame().end
 }

@@ -24,6 +24,7 @@
 - [executor-pipeline](../executor-pipeline.md): the executor as a lock, sealing on arrival, and fewer slots under a light load.
 - [one-budget](../one-budget.md): one queue, one estimator and one rule for refusals, in place of the many flow controls.
 - [the-worst-seconds](../the-worst-seconds.md): bursts, stalls, overloads and failovers at the peak, and sharing a backlog evenly.
+- [past-saturation](../past-saturation.md): why overloaded links lost most of their rate, paced credit, and what limits a jump and a failover.
 - [overload](../overload.md): refusing early, and sparing the clients that ask for little.
 - [executor-memory](../executor-memory.md): small commands that write, return or read a great deal.
 - [allocator](../allocator.md): which memory allocator, measured on the whole cluster.

@@ -90,5 +90,6 @@ Beside the default scrub, slow disks saved 70 to 90% with it and 72 to 94 withou
 - We blamed late pieces, and what the leader sends in their place. Turning off that supply, or the pauses that it causes, changed no figure.
 - Holding back the leader's credit only while it spreads seemed safer. On links of 1 Gbit/s it then swung between the two ways, and saved 8,000 where it now saves 10,000.
 - Returning it one run earlier was meant for links of 50 Mbit/s. Those gained nothing that we could measure, and 1 Gbit/s fell to 8,100 again.
+- The least round trip of the pace first scaled with `request_timeout`, like the other times. With the ten minutes of `verify/failover`, that allowed 2 MB/s. It now scales with `batch_interval`.
 - As a cap on the window, the ration would need the commit's time, and on a LAN would slow a disk with gigabytes free. The throttle must halve a rate, which a window of a few writes cannot. Reads cost a keeper's own CPU, which no credit measures.
   So all three stay. The throttle lost its own timing of commits. Admission took only a silence of over 0.5 s for a pause, and so refused reads after a stall of just that. It now takes 0.3 s.

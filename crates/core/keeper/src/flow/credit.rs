@@ -42,7 +42,9 @@ pub(crate) struct Credit {
     paced_to: Duration,
     polled_at: Duration,
     /// 5 ms by default. The pace allows this long for a round trip, and may be led by half of it.
+    /// If it were much longer than batches gather, no trip would carry enough for the credit to grow.
     trip_min: Duration,
+    request_timeout: Duration,
 }
 
 /// The credit that one write holds.
@@ -65,7 +67,8 @@ impl Credit {
             round_trip: Duration::ZERO,
             paced_to: Duration::ZERO,
             polled_at: Duration::ZERO,
-            trip_min: tuning.request_timeout / 1000,
+            trip_min: tuning.batch_interval * 5 / 3,
+            request_timeout: tuning.request_timeout,
         }
     }
 
@@ -126,7 +129,8 @@ impl Credit {
             let third = (self.taken_bytes.1 - taken_before.1) as f64 / 3.0;
             let shortfall = (third / bytes as f64).clamp(1.0, 2.0);
             let slack = took.mul_f64(QUEUED_BYTES / bytes as f64);
-            self.budget.slack = slack.clamp(self.trip_min * 3, self.trip_min * 20);
+            self.budget.slack =
+                slack.clamp(self.request_timeout * 3 / 1000, self.request_timeout / 50);
             let was_alone = was_alone && self.spent.total() == 0;
             self.budget
                 .observe(Sample { took, queued: wait.time, bytes, was_alone, shortfall }, now);
@@ -180,6 +184,14 @@ mod tests {
             }
         }
         longest
+    }
+
+    #[test]
+    fn a_long_request_timeout_does_not_slow_the_pace() {
+        let request_timeout = Duration::from_mins(10);
+        let mut credit = Credit::new(&Tuning { request_timeout, ..Tuning::default() });
+        credit.spend(ClientId(0), credit.bytes(), Duration::ZERO);
+        assert_eq!([0, 5].map(|it| credit.paused_until(it * MS).is_some()), [true, false]);
     }
 
     #[test]

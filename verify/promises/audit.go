@@ -35,7 +35,7 @@ func (r *run) trail(flags ...string) (lines []auditLine) {
 	return lines
 }
 
-// No keeper crashes while it has calls to store, so the trail must have each once. It is then rebuilt from shares.
+// No keeper crashes while it has calls to store, so the trail must have each once. It is then rebuilt from shares, and from a backup.
 func audited(r *run) {
 	r.load.inserts.Store(300)
 	for trial := range 6 {
@@ -53,19 +53,27 @@ func audited(r *run) {
 		r.settle()
 	}
 	defer r.quiesce()()
-	judge := func(when string) {
+	judge := func(promise, when string) {
 		wrong, puts := r.differencesFromTrail()
-		r.judge("S15", len(wrong) == 0 && puts > 0, "%s, the trail is wrong about %d puts of %d: %.1000s", when, len(wrong), puts, fmt.Sprint(wrong))
+		r.judge(promise, len(wrong) == 0 && puts > 0, "%s, the trail is wrong about %d puts of %d: %.1000s", when, len(wrong), puts, fmt.Sprint(wrong))
 		output, ok := r.command(60, "audit", "--verify")
-		r.judge("S15", ok, "%s: %s", when, output)
+		r.judge(promise, ok, "%s: %s", when, output)
 	}
-	judge("after the faults")
+	judge("S15", "after the faults")
 	r.powerOff(r.all()...)
 	r.wipe(r.keepers()...)
 	r.load.inserts.Store(0)
 	r.load.rate.Store(usualRate)
 	r.settle()
-	judge("after a rebuild")
+	judge("S15", "after a rebuild")
+
+	place, key := r.dir+"/offsite", "--key-file="+r.dir+"/offsite.key"
+	resume := r.quiesce()
+	r.insist("B1", "backup", "--config", r.config(), "--to", place, key)
+	r.insist("B1", "backup", "--config", r.config(), "--to", place, key, "--full", "--keep=0s")
+	r.load.fullHistory = false
+	r.refill("B1", resume, "restore", "--from", place, key)
+	judge("B8", "after a restore")
 }
 
 func (r *run) differencesFromTrail() (wrong []string, puts int) {

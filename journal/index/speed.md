@@ -24,11 +24,13 @@
 - [executor-pipeline](../executor-pipeline.md): the executor as a lock, sealing on arrival, and fewer slots under a light load.
 - [one-budget](../one-budget.md): one queue, one estimator and one rule for refusals, in place of the many flow controls.
 - [the-worst-seconds](../the-worst-seconds.md): bursts, stalls, overloads and failovers at the peak, and sharing a backlog evenly.
+- [past-saturation](../past-saturation.md): why overloaded links lost most of their rate, paced credit, and what limits a jump and a failover.
 - [overload](../overload.md): refusing early, and sparing the clients that ask for little.
 - [executor-memory](../executor-memory.md): small commands that write, return or read a great deal.
 - [allocator](../allocator.md): which memory allocator, measured on the whole cluster.
 - [failover](../failover.md): where the time goes with 50,000 slots in flight.
 - [real-traffic](../real-traffic.md): measuring a loaded store on a real disk, with two generators, and what limits each figure.
+- [other-traffic](../other-traffic.md): seven loads beside the peak, ranges that are looked up ahead, and what limits one connection.
 - [benchmark-threads](../benchmark-threads.md): offering load without blurring its latency.
 - [benchmark-checking](../benchmark-checking.md): checking every answer without keeping a history.
 - [serve-first](../serve-first.md): keepers that serve while they lack values, and a saved list of the live ones.

@@ -2,6 +2,7 @@
 
 - [speed](../speed.md): the baseline, each bottleneck since, and what is left.
 - [what-a-write-costs](../what-a-write-costs.md): timing each stage, the roofline, and why link-time optimisation stays off.
+- [the-limit-of-one-machine](../the-limit-of-one-machine.md): why 32 shared cores hold nearly 50,000 writes/s and not 100,000, and two dozen variants that did not change that.
 - [the-cost-of-a-request](../the-cost-of-a-request.md): one task for each connection, what HTTP/2 and TLS alone cost, and resuming many watches.
 - [the-cost-of-a-slot](../the-cost-of-a-slot.md): fewer Accepts for acceptors that no commit waits for, and why links keep rustls's records.
 - [spreading-values](../spreading-values.md): each keeper sends the values that it took, what that costs in CPU, and what limits one log on one machine.

@@ -219,3 +219,17 @@ The same reading judged these. Of the files that are new since 3a2db216, it read
 | Three fuzz targets get 200 inputs in the short run, not 5,000, and `index-files` is not pinned. | All three are new since 3a2db216. The older targets keep their counts. |
 | Acceptors' tests read `firm_end`, and the power cuts compare both secured ends. The bulk supply has more values. | As strict, or stricter. |
 | The plans' figures, refused patterns, a line number and the message about compression. | They follow the product, and are still matched exactly. |
+
+## The last landing
+
+The verdicts are those of [the eighth check](promise-check-8.md), by reading.
+
+| what changed | verdict |
+|---|---|
+| Two hostile floods follow the new number and the new field of `Fragments`. | As strict. The encodings match `Fragment`, the large head keeps its size, and both still require that keepers find them well formed. |
+| In `limits`, a call that times out on a starved machine is not judged. | **It was looser:** a partial save went unseen. Such a transaction must now have saved all or nothing, and nothing if it is past a limit. Nobody else has read that addition. |
+| The control of `RefusalsOfBurstsEndWithTheirCause` also accepts an overload in the keeper's log. | As strict. It shows the same overload, and the load, limits and main assertion are the same. |
+| `a_standby_drops_a_page…` looks after every event, and with two delays. | Stricter. |
+| `a_newcomer_is_not_named…` crashes the newcomer, and the mutant `repair-before-all-else` is rewritten. | As strict. The story now reaches its subject, and the mutant breaks the same rule. |
+| The tests of L9 and CL13 must pass. Those of L9 and of large deletes gain assertions. | Stricter. |
+| Two tests of passes kill the leader that `status` showed in mid-pass, without asking again. That check changed this, and another reader judged it. | As strict. The kill comes sooner, and no limit or assertion changed. |

@@ -39,4 +39,7 @@ Three targets take a whole folder of real files: `backup`, `keyrings` and `index
 so these targets do not repair that. They require the true records or an error, and that a refused start changes no file.
 Contents that a holder of the key has forged are therefore not tried. By reading, a backup's entry with no generation, or with a pack of an unknown shard, would panic the command.
 
+Nine cover what came with 0.2.0: `json`, `gzip`, `operations`, `metadata`, `description`, `audit-events`, `audit-pages`, `loads` and `features`.
+The last two make whole histories, and require that ranges, counts and leases agree. [Their guided runs](promise-check-8.md#the-secrecy-audit-and-fuzzing) found one bug.
+
 Not fuzzed: TLS, HTTP/2 and gRPC framing, and the index tables of format v8.

@@ -13,7 +13,7 @@ These VMs have one virtual disk with one queue, under ext4 with `discard` and no
 | Into new blocks | 1.13 | 18 | 84 |
 | Over old blocks, in three passes | 0.22 to 0.26 | 0.6 to 1.5 | 13 |
 
-On a quiet VM new blocks had no such tail, and took 1.4 times as long. There we traced the device beside the cluster, with `perf record -e block:block_rq_issue -e block:block_rq_complete`.
+On one quiet VM new blocks had no such tail, and took 1.4 times as long. There we traced the device beside the cluster, with `perf record -e block:block_rq_issue -e block:block_rq_complete`.
 A request is charged the time since its issue or the last completion. The device seems to report several completions together, so single times are too long, but the sums hold.
 The peak, over 700,000 records, for five seconds:
 
@@ -58,7 +58,7 @@ a reader looks again if values left a donor meanwhile, and a compaction is throw
 - **A surplus waits its five seconds.** More than six were freed at once, and a release at 700,000 records frees about five files.
 - **Freeing goes by the backlog,** from 128 KiB a step. A step was 4 MiB, which held the device for 4 ms, and all nodes trim at the same moment.
 - **A keeper no longer counts coming bytes on top of the spares that they will fill.** Under overload, discards were 0.33 for each byte with and without a donor.
-  An open file now counts whole, which keeps the bound. The tests of the bound saw at most 242 MB of 250, where they saw 238.
+  An open file now counts whole, which keeps the bound. The tests of the bound saw at most 243 MB of 250, where they saw 238.
 
 ## Cleaning's CPU
 
@@ -81,7 +81,49 @@ Quiet 32-core VMs, Zipf, the `larkspur` delays, every answer checked. Times are 
 
 The host took CPU from the old build in the third and fourth rows, so they overstate the gain. With all ten on the disk there was none, which led to the other two changes to spares.
 
+Offered 50,000 inserts a second there, it saved 40,700 and wrote 1,904 MB/s, which is 99% of the disk alone. The old build wrote 90%. The earlier 62% was only what had been offered.
+
+**As landed (c8295dbc), against a8e91248,** on another VM, whose disk was far worse. All ten nodes were on it, with 200,000 records. Three runs in turn, of 2 to 4 s for each row.
+
+| offered | a8e91248 | c8295dbc |
+|---|--:|--:|
+| 5,000: p99 | 42; 66; 53 | **94; 171; 192** |
+| 10,000: p99 | 279; 153; 159 | **301; 353; 242** |
+| 15,000: thousands saved | 10.4; 9.5; 9.5 | 12.5; 10.9; 10.3 |
+| 20,000 | 15.1; 8.4; 8.5 | 10.3; 10.5; 10.0 |
+| 30,000 | 14.6; 12.5; 15.2 | **9.9; 9.9; 10.5** |
+| 45,000 | 8.9; 14.6; 11.9 | 15.2; 24.2; 12.0 |
+| 50,000 inserts | 8.9; 9.1; 11.5 | 38.3; 15.0; 36.3 |
+| Their bytes, against the disk alone | 29%; 26%; 30% | 106%; 53%; 117% |
+| The peak over 700,000, keepers in memory, once: thousands saved | 16.6 | 23.7 |
+
+**On that disk the new build was worse in the three bold rows, in every run.** We did not find out why. At 5,000 it made 81 to 164 discards a second, where a8e91248 made 9 to 14 larger ones.
+If such a host charges for each discard, freeing gently is a loss there. That step also followed a pause after 30,000 were offered, in which only the new build cleans ahead.
+The last two changes to spares have not been timed on a sound disk, so no gain is claimed for them.
+
+## The disk alone
+
+`scripts/disk floor:12 alone:2` uses no cluster. `floor` writes as seven acceptors do at the peak, 1,200 MB/s, and times each batch from when it was due.
+
+| | median, p99 and worst ms: new blocks | over old ones | MB/s at full speed, for under a second: new | over |
+|---|--:|--:|--:|--:|
+| The first VM, 6 s each | 0.8, 1.5, 4 | 0.5, 1.0, 3 | 1,927 | 2,777 |
+| The second, 4 s each | 1.2, **877**, 954 | 2.1, **21**, 35 | 1,418 to 1,770 | 2,236 to 2,783 |
+
+## The aims
+
+- **The peak within 50 ms is missed:** 59 to 76 on the first VM. Its disk alone is not the limit. The same build had 50 in memory, which leaves nothing for a disk, and beside 20 busy cores the device was 85% busy.
+  On the second VM the disk alone rules the aim out. Ten minutes were not run.
+- **Twice the rate on one disk is missed.** Neither build held any rate in every run. A write takes the disk 77 KB, so the first VM's could carry 36,000 a second at most.
+- **Inserts reached 80% of the disk alone in three runs of four.**
+
+## What is left
+
+- A keeper frees each table of its index at once. By the price above, 12 MB hold the device for 11 ms.
+- A large commit is up to six requests: the values and the journal's record, each with its inode and a flush. The inodes are a cost of ext4 without a journal. Fewer would need a new format.
+- A compaction that frees little hands writers all their room, and they then wait for the whole of the next. `pacing.rs` showed that once, with other costs in the choice.
+
 ## Wrong guesses
 
 - We expected the journal to be deleted and made anew at each trim. That happens once for each turn of the log.
-- We expected the first probe's tail of 84 ms on new blocks to be the cause. The quiet VMs did not have it.
+- We took one probe to describe these disks. New blocks had a long tail on two VMs of three, and a probe at full speed for under a second does not show it.

@@ -60,6 +60,8 @@ so that p99 at the steady peak was 46 to 205 ms, and in one run of the new build
 | Its p99 | 378; 364; 324 | 175; 192; 168 |
 | Its refusals, of 1,500 | 15; 5; 0 | 0; 0; 0 |
 
+The table of the worst seconds in `docs/flow-control.md` is from these three runs, near a6f42cd3. Its last three rows are from [one run of 80a0c6cf](the-worst-seconds.md#first-figures).
+
 ## The limits that stay
 
 - **A modest client does not keep its usual latency.** Its slot commits behind the window, which aims at 75 ms when a disk or CPU is the limit. The rest is probably the wait for a core.

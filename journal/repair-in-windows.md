@@ -111,3 +111,8 @@ during a large count was not measured again; a test shows only that the snapshot
 - A standby's feed of the untrimmed log comes from one keeper, through one job.
 - Nothing was measured on a real disk or on separate machines. There one TCP stream carries 72 to 155 MB/s, so `streams_per_link` sets the rate.
 - The signal goes by the quickest write, so it does not see a longer tail.
+
+## The design in short
+
+A repair has several pages under way, from the quickest sources, and hands them on in order, since files of values are written in order.
+On a slow link an answer can take any time, so a request counts as lost only once a later one is answered. Pages of shares are short, since heartbeats queue behind them.

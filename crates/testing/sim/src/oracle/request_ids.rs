@@ -58,7 +58,7 @@ impl RequestIds {
             (_, Some(first_reply)) => {
                 assert!(
                     reply == first_reply,
-                    "P4: write {first} took effect twice, despite its id"
+                    "P4: write {first} took effect twice, despite its id: {first_reply:?}, then {reply:?}"
                 );
                 tracing::info!("a write with an id got its first answer again");
             }

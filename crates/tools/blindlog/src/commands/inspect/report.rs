@@ -6,7 +6,6 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use bytesize::ByteSize;
 use humantime::format_rfc3339_seconds;
-use serde_json::json;
 
 use super::noise::Noise;
 use super::tally::Tally;
@@ -98,7 +97,7 @@ fn fields(tally: &Tally) -> String {
             "\n\n  A share's label gives its slot in the log, random ids of the leaders that dealt \
              that slot and\n  the one before, its number, a checksum of itself, and a keeper's signed\n  \
              word on how many slots were committed and trimmed. It counts the fragments that came with it.\n  One of them:\n\n    {}\n    and then {} bytes: {start}...",
-            json!(entry),
+            json(entry),
             body.len()
         );
     }
@@ -106,7 +105,7 @@ fn fields(tally: &Tally) -> String {
         text += &format!(
             "\n\n  A fragment's label gives the slot that created its value, its place in that slot, and \
              checksums of\n  itself. One of them:\n\n    {}\n    and then {} bytes: {}...",
-            json!(fragment),
+            json(fragment),
             fragment.body.len(),
             first_bytes(&fragment.body)
         );
@@ -116,7 +115,7 @@ fn fields(tally: &Tally) -> String {
             "\n\n  A hard state gives the cluster, shard and share number, the last ballot promised, \
              the slots from\n  which each leader dealt, those whose values it still awaits, and a bit for each\n  acceptor that has ever \
              voted, with keepers' signatures:\n\n    {}",
-            json!(hard_state)
+            json(hard_state)
         );
     }
     if !tally.stamps.is_empty() {
@@ -203,4 +202,9 @@ fn statistics(what: &str, noise: &Noise) -> String {
          proof of secrecy: the threat model has that.",
         table(["", "FOUND", "IF RANDOM"], rows.into_iter())
     )
+}
+
+/// Not through a `serde_json::Value`, which cannot hold a label's numbers of 128 bits.
+fn json(value: &impl serde::Serialize) -> String {
+    serde_json::to_string(value).expect("every key is a string or a number")
 }

@@ -53,5 +53,5 @@ backlog too, so checkpoints get their turns one by one. We did not time those tw
 ## What is left
 
 - Rows come back at 600,000 records a second, each with two rows. At 250 million that is seven minutes or more.
-- After that rebuild, one keeper of three kept a core busy in its maintainer for over five minutes, where the others took 46 s. A second run showed it recounting the buckets of ranges. We did not find why keepers differ.
+- After that rebuild, one keeper of three kept a core busy in its maintainer for over five minutes, where the others took 46 s. A second run showed it recounting the buckets of ranges. It was [a loop that never ended](larkspurs-size.md#the-recount-that-never-ended).
 - No pass over the headers was timed at these sizes, and no store had 250 million values.

@@ -1,7 +1,7 @@
 # Larkspur's size, target by target
 
 We held each target for 250 million records, repair and separate machines against the journal. Three gaps had no known cause: a keeper that recounted for five minutes, cold writes below the disk's
-rate, and ten machines at 1.35 times a8e91248. Three things had never been measured: the time left in `status`, reads during a rebuild, and the index's size during a count.
+rate, and ten machines at 1.35 times a8e91248. Two things had never been measured: the time left in `status`, and the index's size during a count.
 
 ## The targets
 
@@ -9,23 +9,23 @@ rate, and ten machines at 1.35 times a8e91248. Three things had never been measu
 
 | target | verdict | figure | method | limit of a miss |
 |---|---|---|---|---|
-| A page within 100 ms, also in the past and beside writes | Met to 20 million | At most 20 ms at 2 million, 39 at 20 million | [`verify/size`](counting-ranges.md#measured), quiet | Extrapolated to 250 million: 45 to 70 ms, and over 100 at worst |
+| A page within 100 ms, also in the past and beside writes | Met to 20 million | At most 12 ms at 1 million, 22 at 10 million, and [39 at 20](counting-ranges.md#measured) | `verify/size`, quiet | Extrapolated to 250 million: 45 to 70 ms, and over 100 at worst |
 | `count` is exact | Met | No wrong count | The same | |
 | RangeStream at 500 MB/s | Met | 660 and 666 MB/s, ten times apart | [One stream](counting-ranges.md#measured), quiet | |
 | Serve before the values are back | Met | 2.3 s at 70,000 records, 2.6 at 700,000 | [`scripts/repair`](serve-first.md#measured), quiet | |
 | Rot delays only its own reads | Met | Not timed | [Tests](serve-first.md#how-a-request-waits) | |
-| A million rows a second | Met in rows, **missed** in records | 1.3 million rows, or 650,000 records, at 40 million | Ten VMs | CPU: 6.6 µs a record on the leader, over half of it in merges. Its eight cores allow 1.2 million at best |
-| A keeper at 1 GB/s | Met | 1,050 MB/s | [`scripts/repair`](repair-in-windows.md#measured), quiet | |
-| An acceptor at 1 GB/s | Met | 2,977 MB/s | The same | |
-| A rebuild from shares at 1 GB/s | Met, but for the election | 972 MB/s, and 1,260 without it | [The same](a-quicker-rebuild.md) | The election takes 1.4 s at any size |
-| `recover` at 1 GB/s | **Missed** | 942 MB/s | [The same](repair-in-windows.md#measured) | Not isolated |
-| Half of that under 10,000 writes/s | Met | A keeper 697 MB/s, an acceptor 917 | The same, with delays | |
+| A million rows a second | Met in rows. In records, **missed** at 40 million | A record has two rows. 1.0 million records a second at 10 million, and 650,000 at 40 | `verify/size`, quiet; ten VMs | CPU: 6.6 µs a record on the leader, so its eight cores allow 1.2 million at best |
+| A keeper at 1 GB/s | Met | 1,629 MB/s | `scripts/repair --records 800000`, quiet, one run | |
+| An acceptor at 1 GB/s | Met | 2,801 MB/s | The same | |
+| A rebuild from shares at 1 GB/s | Met | 1,220 MB/s, with the election | The same | |
+| `recover` at 1 GB/s | Met | 1,134 and 1,100 MB/s | The same, twice | |
+| Half of that under 10,000 writes/s | Met, as half of 1 GB/s | A keeper 697 MB/s, an acceptor 917 | [The same, with delays](repair-in-windows.md#measured) | |
 | 80% of a link | Met | 85% of 500 Mbit/s for a keeper | [Ten VMs](plan.md) | |
 | `status` shows the time left | Met | Within 2 s throughout a keeper's refill of 23 s, and an acceptor's of 24 | A pace of 20 MiB/s, asked every 2 s | |
 | Scrub and `redeal` are paced by their end | Built | Not timed | | |
 | A start waits for no scan | Met | It leads after 1.0 s at 40 million. A store of [250 million](index-at-size.md) opens in 1.7 s | Ten VMs | The check that follows [slows cold writes](#what-is-left) |
 | The index does not swell meanwhile | Met | From 4.1 GB to 4.45 at most | Ten VMs, `du` every 4 s, under writes | |
-| A pass over headers five times as fast | **Missed** | 506,000 records a second at 2 million, which is three times; 248,000 at 20 million | [`verify/size`](passes-over-headers.md), quiet | The executor alone allows 750,000 |
+| A pass over headers five times as fast | **Missed** | 370,000 to 405,000 records a second at 1 million, and 265,000 at 10. a8e91248 did [168,000](passes-over-headers.md) at 2 | `verify/size`, quiet | The executor takes 1.1 µs a record, which allows 900,000. What else holds it at 10 million was not isolated |
 | Deletes free space promptly | Met | 0.1 s at both sizes | [`verify/size`](counting-ranges.md#measured) | |
 | A quiet clinic takes 1.2 times a third | Met | 1.15, 1.13 and 1.10 at 100, 300 and 1,000 inserts a second | `du` of an acceptor over 60, 30 and 20 s | |
 | 250 million keys in 8 GiB | Met | 1.5 GB, without values | [One store](index-at-size.md) | |
@@ -54,7 +54,7 @@ The index cuts a range at its block ends, without reading any. That stays, since
 | Count while the log is replayed | A row cannot tell whether its key has been seen. A lookup costs ten times what scanning it does. |
 | Fetch the counts from another keeper | After a rebuild from shares nobody has them. |
 
-With 40 million records on ten VMs, every keeper now counted all of them in under 0.4 s, within a second of serving.
+With 40 million records on ten VMs, every keeper now counted all of them in under 0.4 s, within a second of serving. After a pass had trimmed the log, 10 million took 5.3 s on the quiet VM, and 1 million under a second.
 
 ## Cold writes
 
@@ -84,11 +84,17 @@ The 24,000 to 40,000 of the store with 250 million keys came from an example tha
 
 ## Three smaller changes
 
-| change | why |
-|---|---|
-| Rows are judged just before the executor needs them | It seeks each in all that was written since, which took 30% of its time in a pass. |
-| A merge doubles its threads with its backlog, up to 16 | Merges are over half of a rebuild's CPU. On eight cores it gained little: 61 s against 67, on other VMs. |
-| `recover` reads each folder on four threads | Nothing is rebuilt while it reads. |
+8840f005 ran against 9a50a219 on the quiet VM. They differ in more than these, so none is timed strictly by itself.
+
+| change | why | before | after |
+|---|---|---|---|
+| Rows are judged just before the executor needs them | It seeks each in all that was written since, which took 30% of its time in a pass | 1.7 s of it for a million records; passes at 362,000 to 377,000 a second | 1.1 s; 370,000 to 405,000 |
+| The same at 10 million, one run | | 301,000 | **265,000** |
+| A merge doubles its threads with its backlog, up to 16 | Merges take the most of a rebuild's CPU | 10 million records in 11.8 s | 9.9 s, one run |
+| `recover` reads each folder on four threads | Nothing is rebuilt while it reads | 1,041; 1,047 MB/s | 1,134; 1,100 |
+
+**The first did not make passes quicker.** We had taken the executor for their limit, and it was busy for only a third of the large one. On eight cores the second gained little: 61 s against 67, on other VMs.
+In three of eight passes `verify/size` showed no time for the executor, perhaps because the lead had moved.
 
 ## Ten machines
 
@@ -120,5 +126,6 @@ The ratio compares the best step of each run. The new build had four steps and t
 
 - **At 22,000 all three runs refused 4 to 18%,** and saved no more than a8e91248. Each time one keeper lost a third of its CPU, and in the log that we read the leader had slowed writes for it. We did not show that to be the only cause.
 - **The check after a start competes with cold writes.** At 40 million it took 65 s, while ad8dbba0 saved 16,000 to 28,000 a second. It takes half of the cores, and has no pace. That was not run again with overlapping runs.
-- After a rebuild from a trimmed log, a count of a large range still scans it until the recount has passed.
+- After a rebuild from a trimmed log, a count of a large range still scans it until the recount has passed. At 250 million that would be over two minutes.
+- Reads during a rebuild were not timed on a quiet machine. `scripts/repair --rate N rebuild` does it.
 - A pass over headers looks each key up. With a cold index it can go no faster than the disk's random reads.

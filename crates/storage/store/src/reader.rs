@@ -356,8 +356,7 @@ impl Shared {
     pub fn must_wait_for_compaction(&self, coming_bytes: u64) -> bool {
         let held_bytes = self.held_bytes();
         let (totals, files) = (self.state().mark.totals, &self.entries.values.files);
-        // What is on its way is left out, since it will be written over the spares.
-        let taken_bytes = self.entries.bytes_on_disk() + files.unfinished_bytes();
+        let taken_bytes = held_bytes + coming_bytes + files.unfinished_bytes();
         let mut ceiling = self.ceiling.lock();
         // Files that wait to be recycled are in the folder too, and are freed if they are in the way.
         let spare_bytes_max = ceiling.with_unfinished(&self.options).saturating_sub(taken_bytes);

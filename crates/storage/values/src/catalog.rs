@@ -120,12 +120,12 @@ impl Values {
         self.0.withheld_bytes.load(Ordering::Relaxed)
     }
 
-    /// What the folder holds besides [`Values::bytes_on_disk`], or will before it takes another
-    /// spare: a compaction's new file, and the part of each open file that is yet to be written.
+    /// What the folder holds besides [`Values::bytes_on_disk`]: a compaction's new file, and the
+    /// part of each recycled file that is yet to be written over.
     pub fn unfinished_bytes(&self) -> u64 {
         let unfilled = |file: &Arc<ValueFile>| {
             let state = file.state.read();
-            state.recycled_bytes.max(self.0.options.file_bytes).saturating_sub(state.bytes)
+            state.recycled_bytes.saturating_sub(state.bytes)
         };
         let unfilled_bytes: u64 = self.0.catalog.read().open.iter().map(unfilled).sum();
         unfilled_bytes + self.0.partial_bytes.load(Ordering::Relaxed)

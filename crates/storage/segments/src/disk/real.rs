@@ -101,7 +101,17 @@ impl RealDisk {
             if has_inode { ballast.spend_on(|| open_shared(&path, &options)) } else { Err(error) }
         })?;
         let direct = if is_cached { None } else { open_direct(&path)? };
-        Ok(Arc::new(RealFile { cached, direct, account: self.account.clone() }))
+        let file = RealFile { cached, direct, account: self.account.clone() };
+        let length = file.length()?;
+        if length > 0 {
+            file.sync()?;
+            // After a failed sync, Linux goes on serving pages that never reached the device.
+            // Nothing in a recycled file counts, so there it does not matter.
+            if !is_cached {
+                file.uncache(0, length as usize);
+            }
+        }
+        Ok(Arc::new(file))
     }
 
     fn path_to_change(&self, name: &str) -> io::Result<PathBuf> {
@@ -157,19 +167,11 @@ impl Disk for RealDisk {
     }
 
     fn open_to_write(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        let file = self.open_file_to_write(name, false)?;
-        let length = file.length()?;
-        if length > 0 {
-            file.sync()?;
-            // After a failed sync, Linux goes on serving pages that never reached the device.
-            file.uncache(0, length as usize);
-        }
-        Ok(file)
+        self.open_file_to_write(name, false)
     }
 
     fn create(&self, name: &str, bytes: u64) -> io::Result<Arc<dyn File>> {
         self.spares()?.take(&self.path.join(name), bytes)?;
-        // Nothing in a recycled file counts, so it needs no sync.
         self.open_file_to_write(name, self.caches_new_files.load(Relaxed))
     }
 

@@ -23,27 +23,19 @@ const EXTENSION: &str = "spare";
 const LIFE: Duration = Duration::from_secs(5);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 
-/// A busy folder's size swings by a few files of each size, so this many spares are taken in turn.
-/// More would count against the folder's bound for good. Those are taken last, and may expire.
+/// A busy folder's size swings by a few files of each size. With fewer spares, it frees one at each
+/// low and makes a new one at each high. More would count against the folder's bound.
 const IN_CIRCULATION: usize = 6;
 
 /// Spares are freed at once unless the disk has room for this many more like them.
 const ROOM_FACTOR: u64 = 32;
 
-/// Otherwise each step frees this part of all that is due. A mebibyte can hold the device for a
-/// millisecond, and all nodes trim at the same moment, so steps are small unless there is a backlog.
-const FREE_STEP_DIVISOR: u64 = 128;
-const FREE_STEP_BYTES_MIN: u64 = 128 << 10;
-const FREE_STEP_BYTES_MAX: u64 = 4 << 20;
+/// Otherwise they are freed in steps that hold the device for about a millisecond.
+const FREE_STEP_BYTES: u64 = 4 << 20;
 const FREE_PAUSE: Duration = Duration::from_millis(4);
 
-/// What the sweeper's thread shares.
-struct Stock {
-    /// Oldest first.
-    queue: Mutex<VecDeque<Spare>>,
-    /// Writers may wait while the spares take more.
-    bytes_max: AtomicU64,
-}
+/// Oldest first.
+type Queue = Mutex<VecDeque<Spare>>;
 
 struct Spare {
     path: PathBuf,
@@ -55,12 +47,6 @@ struct Spare {
     total_bytes: Arc<AtomicU64>,
 }
 
-impl Spare {
-    fn is_due(&self) -> bool {
-        self.until <= Instant::now()
-    }
-}
-
 impl Drop for Spare {
     fn drop(&mut self) {
         self.total_bytes.fetch_sub(self.bytes, Relaxed);
@@ -68,7 +54,7 @@ impl Drop for Spare {
 }
 
 pub struct Spares {
-    stock: Arc<Stock>,
+    queue: Arc<Queue>,
     total_bytes: Arc<AtomicU64>,
     sweeper: Thread,
     /// Also of one that has left the queue, and is being freed.
@@ -78,11 +64,11 @@ pub struct Spares {
 impl Spares {
     /// Those that an earlier run left in `folder` are only freed.
     pub fn new(folder: &Path) -> io::Result<Self> {
-        let stock = Arc::new(Stock { queue: Mutex::default(), bytes_max: u64::MAX.into() });
+        let queue = Arc::new(Queue::default());
         let unknown = Arc::<str>::from("");
         for entry in descriptors::wait_for(|| fs::read_dir(folder))? {
             let path = entry?.path();
-            stock.queue.lock().extend(is_spare(&path).then(|| Spare {
+            queue.lock().extend(is_spare(&path).then(|| Spare {
                 path,
                 former_name: unknown.clone(),
                 bytes: 0,
@@ -90,12 +76,12 @@ impl Spares {
                 total_bytes: Arc::default(),
             }));
         }
-        let swept = Arc::downgrade(&stock);
+        let swept = Arc::downgrade(&queue);
         let sweeper =
             std::thread::Builder::new().name("spares".into()).spawn(move || sweep(&swept))?;
         let former_names = Mutex::new(vec![Arc::downgrade(&unknown)]);
         Ok(Self {
-            stock,
+            queue,
             total_bytes: Arc::default(),
             sweeper: sweeper.thread().clone(),
             former_names,
@@ -127,9 +113,10 @@ impl Spares {
         fs::rename(path, &spare)?;
         let (bytes, total_bytes) = (file.metadata()?.len(), self.total_bytes.clone());
         total_bytes.fetch_add(bytes, Relaxed);
-        let (mut queue, until) = (self.stock.queue.lock(), Instant::now() + LIFE);
+        let (mut queue, now) = (self.queue.lock(), Instant::now());
         let former_name = self.remember(path);
-        queue.push_back(Spare { path: spare, former_name, bytes, until, total_bytes });
+        queue.push_back(Spare { path: spare, former_name, bytes, until: now + LIFE, total_bytes });
+        queue.iter_mut().rev().skip(IN_CIRCULATION).for_each(|surplus| surplus.until = now);
         Ok(())
     }
 
@@ -137,8 +124,7 @@ impl Spares {
     /// thread is at the spares, since that one may be waiting for the disk. Returns what
     /// they take until then.
     pub fn limit(&self, bytes_max: u64) -> u64 {
-        self.stock.bytes_max.store(bytes_max, Relaxed);
-        let (mut queue, mut bytes) = (self.stock.queue.try_lock(), 0);
+        let (mut queue, mut bytes) = (self.queue.try_lock(), 0);
         for spare in queue.iter_mut().flat_map(|queue| queue.iter_mut().rev()) {
             bytes += spare.bytes;
             if bytes > bytes_max {
@@ -151,17 +137,17 @@ impl Spares {
 
     /// Moves a spare to `path`, if there is one of between half and twice `bytes`.
     pub fn take(&self, path: &Path, bytes: u64) -> io::Result<()> {
-        let mut queue = self.stock.queue.lock();
+        let mut queue = self.queue.lock();
         let is_usable = |spare: &Spare| {
-            // Only the log knows to cut old entries off the end of a file that is left open.
-            Path::new(&*spare.former_name).extension() == path.extension()
+            spare.until > Instant::now()
+                // Only the log knows to cut old entries off the end of a file that is left open.
+                && Path::new(&*spare.former_name).extension() == path.extension()
                 && (bytes / 2..=2 * bytes).contains(&spare.bytes)
                 && open_alone(&spare.path).is_some()
         };
         // Of those that fit about equally well, the oldest.
-        let misfit = |index: usize| queue[index].bytes.abs_diff(bytes) / (bytes / 16).max(1);
-        let usable = (0..queue.len()).rev().filter(|&index| is_usable(&queue[index]));
-        let best = usable.take(IN_CIRCULATION).min_by_key(|&index| (misfit(index), index));
+        let misfit = |&index: &usize| queue[index].bytes.abs_diff(bytes) / (bytes / 16).max(1);
+        let best = (0..queue.len()).filter(|&index| is_usable(&queue[index])).min_by_key(misfit);
         match best.and_then(|index| queue.remove(index)) {
             Some(spare) => fs::rename(&spare.path, path),
             None => Ok(()),
@@ -173,41 +159,28 @@ pub fn is_spare(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension == EXTENSION)
 }
 
-fn sweep(stock: &Weak<Stock>) {
-    while let Some(stock) = stock.upgrade() {
-        let stale = stock.queue.lock().pop_front_if(|spare| spare.is_due());
+fn sweep(queue: &Weak<Queue>) {
+    while let Some(queue) = queue.upgrade() {
+        let stale = queue.lock().pop_front_if(|spare| spare.until <= Instant::now());
         match stale {
             // One that cannot be freed now is tried again after the next start.
-            Some(spare) => _ = stock.free(&spare),
+            Some(spare) => _ = free(&spare.path),
             None => std::thread::park_timeout(SWEEP_INTERVAL),
         }
     }
 }
 
-impl Stock {
-    fn free(&self, spare: &Spare) -> io::Result<()> {
-        let alone = open_alone(&spare.path);
-        fs::remove_file(&spare.path)?;
-        let Some(file) = alone else { return Ok(()) };
-        let mut length = file.metadata()?.len();
-        while let Some(rest) = length.checked_sub(self.step_bytes(spare, length))
-            && has_room(&file)?
-        {
-            length = rest / FREE_STEP_BYTES_MIN * FREE_STEP_BYTES_MIN;
-            file.set_len(length)?;
-            std::thread::sleep(FREE_PAUSE);
-        }
-        Ok(())
+fn free(spare: &Path) -> io::Result<()> {
+    let alone = open_alone(spare);
+    fs::remove_file(spare)?;
+    let Some(file) = alone else { return Ok(()) };
+    while let Some(length) = file.metadata()?.len().checked_sub(FREE_STEP_BYTES)
+        && has_room(&file)?
+    {
+        file.set_len(length)?;
+        std::thread::sleep(FREE_PAUSE);
     }
-
-    fn step_bytes(&self, spare: &Spare, length: u64) -> u64 {
-        if spare.total_bytes.load(Relaxed) > self.bytes_max.load(Relaxed) {
-            return FREE_STEP_BYTES_MAX;
-        }
-        let waiting: u64 =
-            self.queue.lock().iter().filter(|it| it.is_due()).map(|it| it.bytes).sum();
-        ((length + waiting) / FREE_STEP_DIVISOR).clamp(FREE_STEP_BYTES_MIN, FREE_STEP_BYTES_MAX)
-    }
+    Ok(())
 }
 
 /// None if anyone else could see the file change: a reader, who holds a shared lock, or a backup
@@ -227,17 +200,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_surplus_is_taken_only_when_few_are_left_and_one_of_another_size_never() {
+    fn neither_a_surplus_nor_one_of_another_size_is_taken() {
         let folder = tempfile::tempdir().unwrap();
         let (spares, path) = (Spares::new(folder.path()).unwrap(), folder.path().join("file"));
-        for content in ["over", "far too long", "next", "then", "then", "then", "then", "last"] {
+        for content in ["over", "far too long", "next", "then", "then", "then", "last"] {
             fs::write(&path, content).unwrap();
             spares.give(&path, false).unwrap();
         }
-        for content in [b"next", b"over", b"then"] {
-            spares.take(&path, 4).unwrap();
-            assert_eq!(fs::read(&path).unwrap(), content);
-        }
+        spares.take(&path, 4).unwrap();
+        assert_eq!(fs::read(&path).unwrap(), b"next");
     }
 
     #[test]

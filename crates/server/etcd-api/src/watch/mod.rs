@@ -472,9 +472,6 @@ impl Watches {
     /// The texts are etcd's, where it has one.
     fn admit(&self, watch: &WatchCreateRequest) -> Result<(ShardId, Grant), &'static str> {
         let Connection { api, quota, .. } = &*self.call.connection;
-        if watch.start_revision < 0 {
-            return Err("etcdserver: mvcc: required revision has been compacted");
-        }
         if !matches!(watch.range_end[..], [] | [0]) && watch.key >= watch.range_end {
             return Err("mvcc: watcher range is empty");
         }

@@ -3,7 +3,6 @@
 package applications
 
 import (
-	"errors"
 	"slices"
 	"testing"
 

@@ -66,8 +66,8 @@ struct Recipient {
     overload: Overload,
     /// When it last could not be sent any, or became the recipient.
     absent_at: Duration,
-    /// What it has refused for lack of time or room since the last poll.
-    refused_bytes: usize,
+    /// It has refused a write for lack of time or room since the last poll.
+    was_busy: bool,
     /// The last write that was sent before a link broke, and when to give up on those until it.
     losses: Option<(RequestId, Duration)>,
 }
@@ -81,7 +81,7 @@ impl Recipient {
             credit: Credit::new(tuning),
             overload: Overload::default(),
             absent_at: now,
-            refused_bytes: 0,
+            was_busy: false,
             losses: None,
         }
     }
@@ -112,6 +112,15 @@ impl Writes {
     ) {
         let Settings { machine, tuning, .. } = settings;
         let (client, connection) = (machine.client_of(&command), machine.connection_of(&command));
+        let Recipient { credit, overload, .. } = &mut self.latest;
+        let bytes_max = (tuning.queue_bytes + tuning.window_bytes).saturating_mul(BACKLOG_FACTOR);
+        if self.bytes.is_full_for(client, bytes_max)
+            || overload.is_present()
+                && self.unsent.has_its_share(client, connection, credit.bytes())
+        {
+            overload.note_refusal(tuning, now);
+            return out.push(Output::Wrote(request_id, Err(Refusal::Busy)));
+        }
         let write = Write {
             origin: self.origin,
             request_id,
@@ -119,16 +128,6 @@ impl Writes {
             spread_under: None,
             command,
         };
-        let Recipient { credit, overload, .. } = &mut self.latest;
-        overload.note_offer(write.weight());
-        let bytes_max = (tuning.queue_bytes + tuning.window_bytes).saturating_mul(BACKLOG_FACTOR);
-        if self.bytes.is_full_for(client, bytes_max)
-            || overload.is_present()
-                && self.unsent.has_its_share(client, connection, credit.bytes())
-        {
-            overload.note_refusal(write.weight(), tuning, now);
-            return out.push(Output::Wrote(request_id, Err(Refusal::Busy)));
-        }
         self.bytes.add(client, write.weight());
         let deadline = now + settings.tuning.request_timeout;
         self.unsent.insert(Waiting { write, client, connection, arrived_at: now, deadline });
@@ -159,10 +158,8 @@ impl Writes {
         if self.sent.get(&request_id).is_none_or(|sent| sent.to != from) {
             return;
         }
+        self.latest.was_busy |= matches!(outcome, Outcome::Refused(Refusal::Busy));
         let mut waiting = self.take_sent(request_id);
-        if matches!(outcome, Outcome::Refused(Refusal::Busy)) {
-            self.latest.refused_bytes += waiting.write.weight();
-        }
         match outcome {
             Outcome::Done(reply) => {
                 self.congestion.observe(now - waiting.arrived_at, now);
@@ -240,8 +237,8 @@ impl Writes {
                 is_present = !self.unlinked.contains(&keeper);
             }
         }
-        self.latest.credit.poll(now);
-        let writes = if is_present { self.take_due(now, out) } else { Vec::new() };
+        self.latest.credit.fade(now);
+        let writes = if is_present { self.take_due(now) } else { Vec::new() };
         if is_present {
             self.refuse_excess(&settings.tuning, now, out);
         } else {
@@ -344,24 +341,18 @@ impl Writes {
         }
     }
 
-    /// The client that has spent least goes first, and one that has spent its part holds up no other.
-    fn take_due(&mut self, now: Duration, out: &mut Outbox) -> Vec<Write> {
+    /// Oldest first, but a client that has spent its part of the credit holds up no other.
+    fn take_due(&mut self, now: Duration) -> Vec<Write> {
         let Recipient { ballot, unanswered_bytes, credit, .. } = &mut self.latest;
-        let turn = |client, credit: &Credit, unsent: &Queue| {
-            Some((credit.spent_by(client), unsent.next_of(client)?, client))
-        };
-        let turns = self.unsent.clients().filter_map(|client| turn(client, credit, &self.unsent));
-        let (mut next, mut writes) = (BTreeSet::from_iter(turns), Vec::new());
-        while let Some((_, id, client)) = next.pop_first() {
-            if credit.has_room_for(client, now) {
+        let (mut next, mut writes) = (self.unsent.next_of_each(), Vec::new());
+        while let Some((id, client)) = next.pop_first() {
+            if credit.has_room_for(client) {
                 let waiting = self.unsent.serve(id);
+                next.extend(self.unsent.next_of(client));
                 *unanswered_bytes += waiting.write.weight();
                 let ticket = Some(credit.spend(client, waiting.write.weight(), now));
                 writes.push(waiting.write.clone());
                 self.sent.insert(id, Sent { waiting, to: *ballot, ticket, may_be_applied: false });
-                next.extend(turn(client, credit, &self.unsent));
-            } else if let Some(at) = credit.paused_until(now) {
-                out.wake_at = out.wake_at.min(at);
             }
         }
         writes
@@ -370,12 +361,8 @@ impl Writes {
     /// What does not drain is refused while the answer can still be "not done", and the rest has
     /// time to commit. The backlog of an election gets longer.
     fn refuse_excess(&mut self, tuning: &Tuning, now: Duration, out: &mut Outbox) {
-        let (timeout, unsent_before) = (tuning.request_timeout, self.unsent.bytes());
-        self.latest.overload.observe(
-            unsent_before > 0 || self.latest.credit.is_spent(),
-            tuning,
-            now,
-        );
+        let (timeout, unsent_before) = (tuning.request_timeout, self.unsent.len());
+        self.latest.overload.observe(self.latest.credit.is_spent(), tuning, now);
         if now - self.latest.absent_at < timeout / 4 {
             return self.refuse_unsent_due(now + timeout / 2, Refusal::Busy, out);
         }
@@ -388,10 +375,11 @@ impl Writes {
         }
         let is_hopeless = self.latest.overload.keeps_growing(self.unsent.bytes(), tuning, now)
             && self.unsent.oldest().is_some_and(|it| now - it.arrived_at > timeout / 10);
-        let refused_bytes =
-            std::mem::take(&mut self.latest.refused_bytes) + unsent_before - self.unsent.bytes();
-        if refused_bytes > 0 || is_hopeless {
-            self.latest.overload.note_refusal(refused_bytes, tuning, now);
+        if std::mem::take(&mut self.latest.was_busy)
+            || self.unsent.len() < unsent_before
+            || is_hopeless
+        {
+            self.latest.overload.note_refusal(tuning, now);
         }
     }
 

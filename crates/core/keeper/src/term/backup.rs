@@ -37,7 +37,6 @@ pub(super) struct Backups {
     /// Someone waits for the standbys to hear that the slots below this have committed.
     awaited: Slot,
     held: Slot,
-    carried_to: Duration,
     released: Slot,
     secured: Secured,
     /// Since when the shares of the next slot have waited only for it to be secured.
@@ -80,7 +79,6 @@ struct Standby {
     owes_since: Option<Duration>,
     /// Smoothed over its last few answers.
     round_trip: Duration,
-    quickest_trip: Duration,
     /// So much of its delay is put down to [our own link](OwnLink).
     excused: Duration,
     /// Messages sent before this may still report the gap that was then filled.
@@ -89,8 +87,6 @@ struct Standby {
     avoided_until: Duration,
     /// For how long after its next slowness.
     avoidance: Duration,
-    /// It has had to refuse writes, and they have kept queueing there since.
-    burdened_until: Duration,
 }
 
 impl Backups {
@@ -100,7 +96,6 @@ impl Backups {
         let standby = |id| Standby {
             id,
             owes_since: cx.peers.silent_since(id, cx.now),
-            quickest_trip: cx.settings.timing().silence,
             avoidance: cx.settings.timing().stall / 10,
             ..Standby::default()
         };
@@ -112,7 +107,6 @@ impl Backups {
             own_syncs: VecDeque::new(),
             awaited: Slot::default(),
             held: Slot::default(),
-            carried_to: cx.now,
             released: Slot::default(),
             secured: Secured::default(),
             unsecured_since: None,
@@ -133,11 +127,6 @@ impl Backups {
     /// A standby has the slots below this, or none is present.
     pub fn held(&self) -> Slot {
         self.held
-    }
-
-    /// What was sent to the backup before this time is not waiting in any queue.
-    pub fn carried_to(&self) -> Duration {
-        self.carried_to
     }
 
     /// The shares of the slots below this may leave.
@@ -173,9 +162,7 @@ impl Backups {
         };
         (standby.answered, standby.heard_at) = (reply.sent_at, now);
         standby.owes_since = (Some(reply.sent_at) < standby.sent_at).then_some(reply.sent_at);
-        let took = now.saturating_sub(reply.sent_at);
-        standby.round_trip = (standby.round_trip * 7 + took) / 8;
-        standby.quickest_trip = standby.quickest_trip.min(took);
+        standby.round_trip = (standby.round_trip * 7 + now.saturating_sub(reply.sent_at)) / 8;
         standby.held = reply.held;
         standby.matched =
             if reply.position.lies_on(chain) { reply.position.end } else { Slot::default() };
@@ -226,8 +213,7 @@ impl Backups {
         let has_opened = self.released >= leader.recovered_end();
         let present = self.standbys.iter().filter(|standby| standby.is_present(cx));
         let awaited = present.filter(|it| !(has_opened && it.is_late_by_its_own_link(cx)));
-        let held = awaited.clone().map(|standby| standby.held).max().unwrap_or(end);
-        self.carried_to = awaited.map(|it| it.answered + it.quickest_trip).max().unwrap_or(now);
+        let held = awaited.map(|standby| standby.held).max().unwrap_or(end);
         cx.log.sync_soon(end);
         let synced = self.standbys.iter().map(|it| it.synced).fold(cx.log.synced(), Slot::max);
         if synced > self.released || synced >= held.min(end) {
@@ -322,45 +308,20 @@ impl Backups {
             }
             standby.avoided_until = cx.now + standby.avoidance;
         }
-        let spared = self.spared(cx);
         // The other was no better, and only seems so now that it has less to carry.
         let mut others = self.standbys.iter().filter(|it| Some(it.id) != self.chosen);
         let is_avoided = |it: &Standby| cx.now < it.avoided_until;
-        if self.is_chosen_answering(cx) && others.all(is_avoided) && self.chosen != spared {
+        if self.is_chosen_answering(cx) && others.all(is_avoided) {
             return;
         }
         let rank = |it: &&Standby| {
             let is_behind = !cx.peers.can_relay(it.id, cx.now);
             (it.is_late(cx), is_slow(it), is_avoided(it), is_behind, it.is_neighbour, it.id)
         };
-        let best = self
-            .standbys
-            .iter()
-            .filter(|it| Some(it.id) != spared)
-            .min_by_key(rank)
-            .map(|standby| standby.id);
+        let best = self.standbys.iter().min_by_key(rank).map(|standby| standby.id);
         if std::mem::replace(&mut self.chosen, best) != best {
             self.chosen_at = cx.now;
         }
-    }
-
-    /// The backup feeds the other standby, over the link that its own clients' writes need. So if one
-    /// alone is burdened with those, it is spared that.
-    fn spared(&mut self, cx: &Context) -> Option<KeeperId> {
-        for (id, heartbeat) in cx.peers.others(cx.now) {
-            if let Some(standby) = self.standbys.iter_mut().find(|it| it.id == id)
-                && (heartbeat.overloaded
-                    || heartbeat.queued_writes > 0 && cx.now < standby.burdened_until)
-            {
-                standby.burdened_until = cx.now + cx.settings.timing().stall;
-            }
-        }
-        let is_burdened = |it: &&Standby| cx.now < it.burdened_until;
-        let can_stand_in = |it: &Standby| {
-            !is_burdened(&it) && it.is_present(cx) && cx.peers.can_relay(it.id, cx.now)
-        };
-        let burdened = self.standbys.iter().find(is_burdened)?;
-        self.standbys.iter().any(can_stand_in).then_some(burdened.id)
     }
 
     fn is_chosen_answering(&self, cx: &Context) -> bool {

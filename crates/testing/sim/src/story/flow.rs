@@ -77,6 +77,7 @@ fn links_that_are_overloaded_are_all_kept_busy() {
     // Otherwise entries would overtake each other, and be sent again.
     story.world.cx.scenario.latency = Duration::ZERO;
     let mut saved_in = |steps| story.saved_of([0, 1, 2], 35, 10 * MS, steps);
+for _ in 0..10 {println!("SAVED {}", saved_in(25)*4);}
     let (_, saved) = (saved_in(50), saved_in(50));
     assert!(saved > 2900, "{saved} in half a second");
 }

@@ -1,5 +1,7 @@
 # Larkspur's size, target by target
 
+The last runs on ten machines had the pacing of credit, which [was taken back](final-checks.md#what-the-full-check-found). Without it, 1.5 times is missed.
+
 We held each target for 250 million records, repair and separate machines against the journal. Three gaps had no known cause: a keeper that recounted for five minutes, cold writes below the disk's
 rate, and ten machines at 1.35 times a8e91248. Two things had never been measured: the time left in `status`, and the index's size during a count.
 

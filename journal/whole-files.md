@@ -1,5 +1,7 @@
 # Whole files, and what makes the tail on a shared disk
 
+**The changes to spare files [were taken back](final-checks.md#what-the-full-check-found).** d5ae0616 has them. Filling a file from its neighbour stays.
+
 ## The problem
 
 With the seven acceptors on one disk, the peak's p99 was 83 to 540 ms. With all ten nodes there, 15,000 writes/s had 78 to 140.

@@ -44,3 +44,4 @@
 - [second-look-at-the-follow-ups](../second-look-at-the-follow-ups.md): an independent reading of the fixes that the first attempts to break them led to.
 - [seeds-after-the-fixes](../seeds-after-the-fixes.md): the simulator on all the fixes together.
 - [cost-of-the-fixes](../cost-of-the-fixes.md): latency and CPU against 0acf3d4.
+- [final-checks](../final-checks.md): what the last full check found, two designs taken back, every mutant, and what was not run.

@@ -1,0 +1,43 @@
+# The final checks
+
+## What the full check found
+
+`./check` at d5ae0616 took 32 minutes, and five tests failed. There was no time to run all of it again after these changes.
+
+| test | cause | what was done |
+|---|---|---|
+| `TestABriefCapFailsNoPutOfAnImport` | With [paced credit](past-saturation.md), puts ran out of time at their keeper in five runs of twelve. We did not find which of its rules did that. | The design was taken back. It had kept overloaded links at their rate, and is worth another try. |
+| `TestKeepersWithSlowReadsKeepToTheirDiskBound` | A keeper held 274 MB of 250. By reading, [surplus spare files that wait](whole-files.md) did it. | Those changes were taken back. They were also suspects for a worse p99 on one disk. |
+| `TestAPythonWatchThatCannotGoOnEndsItsCall` | Refusing a negative start revision, as etcd 3.7 does, ended the whole call. | Taken back, with its assertion. |
+| `inspect_accounts_for_every_byte...` | A label can hold a number of over 64 bits, and `inspect` then panicked. | Fixed. |
+| Seed 10, with moves and ids | A write was applied twice. It was tried again after 21 s, and the simulator keeps ids for 12. | See below. |
+
+A forgotten id is refused as too old, unless it looks new by the leader's clock. Without that exception one client with a fast clock could shut out all others, and the manual states the limit.
+The simulator's clocks drift by 30%, and its oracle knew no such limit. It now allows a second effect only if the id's whole time has passed, and the leader's clock shows it as new.
+**That makes the oracle looser, and nobody else has checked the change.**
+
+The first two regressions got in because their authors ran only the tests that seemed near. A crowded machine cannot run the timed ones, so those ran first when no time was left to repair a design.
+
+## Mutants
+
+All 527 of e469c044 were tried, and 517 were caught. Ten survived, mostly because later changes had led their stories elsewhere. Each now has a test that was seen to fail with it:
+
+| mutants | now caught by |
+|---|---|
+| `lead-with-fewer-values`, `own-wait-is-the-links`, `pad-unasked`, `truncate-in-memory`, `wait-for-a-slot-that-lost` | New tests in their own crates |
+| `drain-before-giving-way`, `idle-disk-looks-well` | New stories |
+| `inherit-relayed-scores`, `keep-beyond-the-room` | Their stories, made to reach the rule again |
+| `repair-before-all-else` | Its story. The rule had moved, so the mutant was rewritten. |
+
+Those added since were seen caught one by one, but for `large-delete-undated`. A mutant now names its test, and that is tried first. The run took 90 minutes with three workers on a crowded machine.
+
+## Seeds and the model
+
+182,000 new seeds passed, from 100,000,000 on: 36,000 at 28b0c55b and the rest at e469c044. Six in ten had liars, two moves and two ids. None had both moves and ids.
+With the 112,300 before, the rule of six votes has had its 200,000. **The million was not run.** It takes about 30 core-hours.
+
+Of the model's long searches only `--liars 1 --restarts 1 --aided` ended, and passed. Seven acceptors with `--liars 2 --trims 1 --aided` had not ended after 25 minutes.
+
+## Not run
+
+The whole promise check and the campaign on the last build: [the eighth check](promise-check-8.md) has what ran before. The ten-minute peak. Timings of the last build, without what was taken back.

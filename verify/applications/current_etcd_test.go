@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"blindlog/verify/cluster"

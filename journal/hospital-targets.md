@@ -8,7 +8,7 @@ Times are from a quiet 32-core VM: ten nodes with the `larkspur` delays, records
 |---|---|---|
 | Keepers' disks are encrypted by default, also after an upgrade | [0.9% of CPU](encrypted-disks.md#what-it-costs) at 2,000 writes/s | met |
 | A backup at 500 MB/s | [423 to 455](backups.md#measured) | missed |
-| A restore at 500 MB/s | 223 to 241 with 16 MiB in flight; 64 MiB is not timed yet | missed |
+| A restore at 500 MB/s | 223 to 241 with 16 MiB in flight; 64 MiB was not timed. The cluster alone saves at most 590 to 620. | missed |
 | At most 5 s behind at the peak | 1.3 to 1.7 s | met |
 | Under 10% more on the peak's p99 | Up to 40%, within the VM's own spread | missed |
 | Erasure ends in a set time, and tells when | [1.2 s, and off the disks within 12](erasure.md#speed); with `shamir` up to nine hours for 2 TB | met |

@@ -3,6 +3,8 @@
 ## What the full check found
 
 `./check` at d5ae0616 took 32 minutes, and five tests failed. There was no time to run all of it again after these changes.
+The five then passed, as did all isolated scenarios, the lints, and the tests of `sim`, `keeper`, `values` and `segments`.
+So did the campaign's `stuck-shard/0`, on its third run: 76,530 requests, 36 of them with an unknown outcome, which we did not look into.
 
 | test | cause | what was done |
 |---|---|---|

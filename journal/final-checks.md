@@ -8,7 +8,7 @@ So did the campaign's `stuck-shard/0`, on its third run: 76,530 requests, 36 of 
 
 | test | cause | what was done |
 |---|---|---|
-| `TestABriefCapFailsNoPutOfAnImport` | With [paced credit](past-saturation.md), puts ran out of time at their keeper in five runs of twelve. We did not find which of its rules did that. | The design was taken back, with its two stories and three mutants. It had kept overloaded links at their rate, and is worth another try. |
+| `TestABriefCapFailsNoPutOfAnImport` | With [paced credit](past-saturation.md), puts ran out of time at their keeper in five runs of twelve. We did not find the cause. Without it, two runs of twelve still failed beside other suites, so pacing is at most a part of it. | The design was taken back, with its two stories and three mutants. It had kept overloaded links at their rate, and is worth another try. |
 | `TestKeepersWithSlowReadsKeepToTheirDiskBound` | A keeper held 274 MB of 250. By reading, [surplus spare files that wait](whole-files.md) did it. | Those changes were taken back. They were also suspects for a worse p99 on one disk. |
 | `TestAPythonWatchThatCannotGoOnEndsItsCall` | Refusing a negative start revision, as etcd 3.7 does, ended the whole call. | Taken back, with its assertion. |
 | `inspect_accounts_for_every_byte...` | A label can hold a number of over 64 bits, and `inspect` then panicked. | Fixed. |

@@ -7,7 +7,7 @@ from runs import LIMIT_MS, Row, Run
 
 ETCD_VERSION = "v3.7.5"
 SECONDS = 3
-HOLD_SECONDS = 600
+HOLD_SECONDS = 180
 RECORDS = 200_000
 PEAK_RECORDS = 700_000
 # A workload, thousands of records a second, and a title. Those that make the store grow come last.
@@ -62,7 +62,7 @@ def table(titles: list[str], lines: list[list[str]]) -> str:
 
 def traffic(runs: list[Run]) -> str:
     def line(title: str, rows: list[Row], stock: list[Row]) -> list[str]:
-        figures = [span([row.p50 for row in rows]), tails(rows), each(rows, lambda it: it.read_p99), held(rows)]
+        figures = [each(rows, lambda it: it.done), span([row.p50 for row in rows]), tails(rows), each(rows, lambda it: it.read_p99), held(rows)]
         return [title, *figures, span([row.cpu_us for row in rows]), tails(stock), each(stock, lambda it: it.client_late)]
 
     lines = [line(f"**The peak, for {HOLD_SECONDS} s**", rows_of(runs, "peak", "hold"), [])]
@@ -71,7 +71,7 @@ def traffic(runs: list[Run]) -> str:
         lines.append(line(title, own, stock))
     on_disk = rows_of(runs, "keeper-on-disk", "peak")
     lines.append(line(f"The peak over {RECORDS:,} records, with the first leader's folder on the disk too", on_disk, []))
-    return table(["", "median", "p99", "reads' p99", "holds", "CPU, µs", "Go client's p99", "it was late by"], lines)
+    return table(["", "thousands saved", "median", "p99", "reads' p99", "holds", "CPU, µs", "Go client's p99", "it was late by"], lines)
 
 
 def ladders(runs: list[Run]) -> str:
@@ -107,7 +107,7 @@ def text(runs: list[Run]) -> str:
 # Performance
 
 `scripts/performance` measured {commit} and made this page from [every run](performance/runs.txt). `scripts/measure` tries one load, and `scripts/cost` says where its time goes.
-[The journal](../journal/other-traffic.md) says what limits each figure.
+[The journal](../journal/other-traffic.md) says what limits each load, and has runs on other VMs. Figures that involve the disk differ widely between VMs and between runs.
 
 All ten nodes and the clients share one {cores}-core VM and one disk, with TLS, syncs, the tuning of `blindlog dev` and the `larkspur` delays.
 Each cluster is first loaded with records of 8 KiB, and overwritten until it reclaims space. Load is open-loop. Every answer is checked, and none was wrong.
@@ -117,7 +117,7 @@ and the share that failed is in brackets. A run **holds** if none failed, and p9
 
 ## Larkspur's peak, and other traffic
 
-40,000 records are saved a second, over {PEAK_RECORDS:,}. The seven acceptors share the disk. The keepers' folders are in memory, as if each had a fast disk of its own.
+40,000 records are offered a second, over {PEAK_RECORDS:,}. The seven acceptors share the disk. The keepers' folders are in memory, as if each had a fast disk of its own.
 `blindlog bench` uses 300 connections. The last two columns repeat each load with etcd's stock Go client on 30 (`verify/traffic`), and give the p99 of how late that sent its requests.
 
 {traffic(runs)}
@@ -135,7 +135,7 @@ Zipf overwrites of {RECORDS:,} records, at rising rates until one is plainly too
 | | alone | allows |
 |---|---|---|
 | The delays | 20 ms to a standby and six acceptors | No quicker write |
-| The disk, with ten threads that sync each write | {span(new_mb)} MB/s to new files, and {span(over_mb)} over old ones | {thousands_at(new_mb)} thousand new records a second on ten nodes. Cleaning adds reads and writes. |
+| The disk, with ten threads that sync each write, for a second | {span(new_mb)} MB/s to new files, and {span(over_mb)} over old ones | {thousands_at(new_mb)} thousand new records a second on ten nodes. Cleaning adds reads and writes. |
 | The CPU | {span(floor_us)} µs a record for AES, TCP and files | The rest of the CPU columns is the program's own. |
 | One core | | In memory, the busiest stage that works in order was at most {max(row.busy_percent for row in memory):g}% busy. |
 

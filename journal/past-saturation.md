@@ -1,5 +1,7 @@
 # Past the links' saturation
 
+**This design was taken back in 407d83d6,** since [an import failed puts with it](final-checks.md#what-the-full-check-found). d5ae0616 has it whole.
+
 On [ten machines](ten-machines.md#speed) an overload cut the rate by a third, and [on one](the-worst-seconds.md) a modest client waited 200 ms beside a flood.
 A crowded machine can show neither. So we ran the real keepers and acceptors in virtual time, with the `larkspur` delays, a cap on each keeper's link, and no limit on CPU.
 The program is in c9318d74: `cargo run --release -p sim --example lab -- link=280 rate=30000 pre=3000 secs=3.5 from=1.5`. Each figure from it is one run.
@@ -59,6 +61,8 @@ so that p99 at the steady peak was 46 to 205 ms, and in one run of the new build
 | The modest client's median, ms | 214; 212; 203 | 106; 107; 104 |
 | Its p99 | 378; 364; 324 | 175; 192; 168 |
 | Its refusals, of 1,500 | 15; 5; 0 | 0; 0; 0 |
+
+The table of the worst seconds in `docs/flow-control.md` is from these three runs, near a6f42cd3. Its last three rows are from [one run of 80a0c6cf](the-worst-seconds.md#first-figures).
 
 ## The limits that stay
 

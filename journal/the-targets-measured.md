@@ -37,6 +37,7 @@ The disk alone looked sound: 1,568 to 1,653 MB/s, and p99 2.3 ms in the acceptor
 Imports on four connections, which leave no garbage, kept up in all three runs by `bench`.
 
 So we suspect a disk that slows under a lasting load or under cleaning. **The cause was not isolated.** Nor is a regression ruled out: with all ten on the disk, d5ae0616 had the worse tail at 10,000 in the one pair of runs.
+d5ae0616 had paced credit and the changes to spare files, which were [taken back afterwards](final-checks.md). Either may have had a part, and the build without them was not measured.
 The next step is a probe of minutes that also frees blocks, beside both builds on one VM.
 
 The Go client's import of 20,000 a second on one connection failed altogether in its one run, with the keepers nearly idle. It had p99 44 ms on another VM. That too is unexplained.

@@ -43,7 +43,7 @@ def each(rows: list[Row], figure: Figure) -> str:
 
 
 def span(figures: list[float]) -> str:
-    return " to ".join(f"{figure:,}" for figure in sorted({round(min(figures)), round(max(figures))}))
+    return " to ".join(dict.fromkeys(f"{it:,.0f}" for it in [min(figures), max(figures)])).replace("inf", "∞")
 
 
 def tails(rows: list[Row]) -> str:
@@ -62,7 +62,13 @@ def table(titles: list[str], lines: list[list[str]]) -> str:
 
 def traffic(runs: list[Run]) -> str:
     def line(title: str, rows: list[Row], stock: list[Row]) -> list[str]:
-        figures = [each(rows, lambda it: it.done), span([row.p50 for row in rows]), tails(rows), each(rows, lambda it: it.read_p99), held(rows)]
+        figures = [
+            each(rows, lambda it: it.done),
+            span([row.p50 for row in rows]),
+            tails(rows),
+            each(rows, lambda it: it.read_p99),
+            held(rows),
+        ]
         return [title, *figures, span([row.cpu_us for row in rows]), tails(stock), each(stock, lambda it: it.client_late)]
 
     lines = [line(f"**The peak, for {HOLD_SECONDS} s**", rows_of(runs, "peak", "hold"), [])]
@@ -71,7 +77,9 @@ def traffic(runs: list[Run]) -> str:
         lines.append(line(title, own, stock))
     on_disk = rows_of(runs, "keeper-on-disk", "peak")
     lines.append(line(f"The peak over {RECORDS:,} records, with the first leader's folder on the disk too", on_disk, []))
-    return table(["", "thousands saved", "median", "p99", "reads' p99", "holds", "CPU, µs", "Go client's p99", "it was late by"], lines)
+    return table(
+        ["", "thousands saved", "median", "p99", "reads' p99", "holds", "CPU, µs", "Go client's p99", "it was late by"], lines
+    )
 
 
 def ladders(runs: list[Run]) -> str:
@@ -106,7 +114,8 @@ def text(runs: list[Run]) -> str:
     return f"""\
 # Performance
 
-`scripts/performance` measured {commit} and made this page from [every run](performance/runs.txt). `scripts/measure` tries one load, and `scripts/cost` says where its time goes.
+`scripts/performance` measured {commit} and made this page from [every run](performance/runs.txt). **All runs are of that commit,** and later changes were not measured.
+`scripts/measure` tries one load, and `scripts/cost` says where its time goes.
 [The journal](../journal/other-traffic.md) says what limits each load, and has runs on other VMs. Figures that involve the disk differ widely between VMs and between runs.
 
 All ten nodes and the clients share one {cores}-core VM and one disk, with TLS, syncs, the tuning of `blindlog dev` and the `larkspur` delays.

@@ -16,7 +16,7 @@ So did the campaign's `stuck-shard/0`, on its third run: 76,530 requests, 36 of 
 
 A forgotten id is refused as too old, unless it looks new by the leader's clock. Without that exception one client with a fast clock could shut out all others, and the manual states the limit.
 The simulator's clocks drift by 30%, and its oracle knew no such limit. It now allows a second effect only if the id's whole time has passed, and the leader's clock shows it as new.
-**That makes the oracle looser, and nobody else has checked the change.**
+**An independent reading found that looser than the promise.** It should count from the last application, and for the try that was executed. That is still to do.
 
 The first two regressions got in because their authors ran only the tests that seemed near. A crowded machine cannot run the timed ones, so those ran first when no time was left to repair a design.
 

@@ -135,34 +135,37 @@ func TestBothSitesLost(t *testing.T) {
 	})
 }
 
-// rebuildWithout requires empty keepers to serve every record from five acceptors. The leader died
-// while it dealt, so its last slot may be with only one or two of them. Nobody can then tell whether
-// that was acknowledged, and only then may `declare-lost` be needed.
+// rebuildWithout requires empty keepers to serve every record from five acceptors.
 func rebuildWithout(t *trial.Trial, destroyed cluster.Nodes) {
 	t.Revive(t.Keepers())
-	t.Eventually(func() error {
-		shards, err := t.Shards()
-		t.Must(err)
-		if names := shards[0].DeclareLost; len(names) > 0 {
-			details, err := t.Details()
-			t.Must(err)
-			var ends []int
-			for _, acceptor := range t.Acceptors().Except(destroyed...) {
-				ends = append(ends, details[acceptor.Name].End)
-				t.Require(!slices.Contains(names, acceptor.Name), "%v is to be declared lost, and is not", acceptor)
-			}
-			slices.Sort(ends)
-			t.Require(ends[2] < ends[4], "`status` asks for `declare-lost`, though three have the last slot: %v", ends)
-			t.Note("declare-lost %v, since the acceptors' logs end at %v", names, ends)
-			_, err = t.Command(append([]string{"declare-lost"}, names...)...)
-			return err
-		} else if !shards[0].Serving {
-			return errors.New("the new keepers do not serve")
-		}
-		return nil
-	})
+	t.Eventually(func() error { return serveWithout(t, destroyed) })
 	t.ExpectService(t.Keepers())
 	t.ReadBack(t.Keepers())
+}
+
+// serveWithout fails while the empty keepers do not serve. The leader died while it dealt, so its last
+// slot may be with only one or two of the five acceptors. Nobody can then tell whether that was
+// acknowledged, and only then may `declare-lost` be needed.
+func serveWithout(t *trial.Trial, destroyed cluster.Nodes) error {
+	shards, err := t.Shards()
+	t.Must(err)
+	if names := shards[0].DeclareLost; len(names) > 0 {
+		details, err := t.Details()
+		t.Must(err)
+		var ends []int
+		for _, acceptor := range t.Acceptors().Except(destroyed...) {
+			ends = append(ends, details[acceptor.Name].End)
+			t.Require(!slices.Contains(names, acceptor.Name), "%v is to be declared lost, and is not", acceptor)
+		}
+		slices.Sort(ends)
+		t.Require(ends[2] < ends[4], "`status` asks for `declare-lost`, though three have the last slot: %v", ends)
+		t.Note("declare-lost %v, since the acceptors' logs end at %v", names, ends)
+		_, err = t.Command(append([]string{"declare-lost"}, names...)...)
+		return err
+	} else if !shards[0].Serving {
+		return errors.New("the new keepers do not serve")
+	}
+	return nil
 }
 
 // Nobody in reach remembers who held shares, and the one keeper has missed acknowledged writes.

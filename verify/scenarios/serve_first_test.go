@@ -4,6 +4,7 @@ package scenarios
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -43,10 +44,11 @@ func TestAfterBothSitesAreLostEveryRequestIsAnsweredBeforeTheRefill(t *testing.T
 				return client.Txn(once(ctx, "save-the-archive-", first)).Then(puts...).Commit()
 			}).Header.Revision
 		}
+		tryReplace := func(ctx context.Context, n int) (*clientv3.PutResponse, error) {
+			return client.Put(once(ctx, "replace-a-record-", n), key(n), "new", clientv3.WithPrevKV())
+		}
 		replace := func(n int) *mvccpb.KeyValue {
-			return insisted(t, func(ctx context.Context) (*clientv3.PutResponse, error) {
-				return client.Put(once(ctx, "replace-a-record-", n), key(n), "new", clientv3.WithPrevKV())
-			}).PrevKv
+			return insisted(t, func(ctx context.Context) (*clientv3.PutResponse, error) { return tryReplace(ctx, n) }).PrevKv
 		}
 		replace(records - 1)
 		t.ExpectService(t.Keepers())
@@ -54,7 +56,14 @@ func TestAfterBothSitesAreLostEveryRequestIsAnsweredBeforeTheRefill(t *testing.T
 		t.Inflict(trial.Wipe, t.Zones("site-a", "site-b"))
 		t.Must(t.Keepers().Retune(map[string]any{"catch_up_bytes_per_second": "16KiB"}))
 		t.Revive(t.Keepers())
-		require("the answer to a repeated request", records-1, 1, replace(records-1))
+		repeated := insisted(t, func(ctx context.Context) (*clientv3.PutResponse, error) {
+			answer, err := tryReplace(ctx, records-1)
+			if err != nil {
+				err = errors.Join(err, serveWithout(t, t.Zones("site-a", "site-b").Except(t.Keepers()...)))
+			}
+			return answer, err
+		})
+		require("the answer to a repeated request", records-1, 1, repeated.PrevKv)
 		for i, keeper := range t.Keepers() {
 			n := unrefilled + 240*i
 			client = t.ClientOf(keeper)

@@ -40,7 +40,8 @@ enum Command {
     Serve(serve::Args),
     /// Show how each node is, and how many more failures the cluster can take
     Status(status::Args),
-    /// Have the cluster check and commit an edited cluster.toml. No node needs a restart
+    /// Have the cluster check and commit an edited cluster.toml. Most tuning, and where a node listens,
+    /// change only when that node restarts
     Apply(apply::Args),
     /// Bring a copy of cluster.toml up to the committed version
     Fetch(fetch::Args),

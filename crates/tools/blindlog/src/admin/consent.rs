@@ -6,7 +6,8 @@ use anyhow::{Result, ensure};
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct Consent {
-    /// Do not ask before committing edits of cluster.toml that could discard history or refuse writes
+    /// Do not ask before committing edits of cluster.toml that could refuse writes, or discard
+    /// history or the audit trail
     #[arg(long, short)]
     yes: bool,
 }

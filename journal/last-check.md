@@ -44,7 +44,7 @@ a trial of the fix in d4c339f.
 - **`stuck-shard` under `-heavy`, at c853203.** With all three keepers of two shards dead, a healthy
   shard gave 74 answers in 90 s on the same connection. Each call to a dead shard waited 300 ms for a
   keeper to appear, however long the outage, and held one of the connection's 256 streams meanwhile.
-  That may also be [the unexplained failure](sharded-campaign.md) of this round before.
+  That may also be [the unexplained failure](sharded-campaign.md) from before.
   Since d4c339f such calls are refused at once after a second, and the round passes unchanged.
 - **Moving seed 319959, at bee8bde**, alone in 500,000: "a sound disk lost a share". Rot had flipped
   the very same bit twice. The simulator took the disk for sound, while the acceptor rightly still

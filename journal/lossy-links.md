@@ -1,6 +1,6 @@
 # Lossy links
 
-Three misses were left [after the last round](after-a-partition.md) on separate machines. All figures are from the same kind of ten VMs,
+Three misses were left [by the earlier work](after-a-partition.md) on separate machines. All figures are from the same kind of ten VMs,
 with [`verify/machines`](faults-on-machines.md#links) at 4,500 requests a second. They use BBR and packets of up to 60 KB.
 
 ## Clients that waited long after a cap: BBR remembered it

@@ -155,3 +155,15 @@ and when a keeper catches a liar, or hears of one from another keeper, for which
 An acceptor's `cluster.toml` could be forged too, so it is refused if its share numbers are not the signed ones, or unless the
 stamps of most share numbers agree with it. It is also refused if the folders that disagree claim three numbers, since `recover` cannot
 tell which side is true.
+
+## The budget
+
+A commit that is on time grows it by the headroom that the commit showed, up to a quarter of a second's work. Across a WAN, a burst from idle has ten times as much after one commit.
+While commits stay late it falls to what their rate carries. One that is late with little under way counts as the new quickest commit. After half a second without a commit only 128 KiB count, until something commits.
+
+With garbage collection at its limit, the leader takes a share of what is cleaned. With nearly full disks it takes a quarter of their room in each heartbeat.
+An overload begins early if the queue has grown for 1.25 s, and a write has waited 0.5 s. The leader then refuses a client's excess after half of its usual 1.25 s.
+
+## A keeper's files after `redeal`
+
+Those that hold only old values are deleted. One that also holds new ones waits for compaction.

@@ -17,7 +17,7 @@ That took 686 s on 32 cores, at a load average of 130 to 590. It ends in 86 held
 
 Four changes to the program came after that build, and were not checked here: f32d88b0 (trials), 14068d85 (sealing a write afresh), 3cb09a85 (a source that was put back) and f85196d2 (a half-opened restore).
 
-Nine scenarios were then repeated with seed 25600, on a build with those four and edf1f777, by an author of this round's changes. Eight held. **`import-faults` broke L7:** after the switch-over,
+Nine scenarios were then repeated with seed 25600, on a build with those four and edf1f777, by an author of the changes. Eight held. **`import-faults` broke L7:** after the switch-over,
 23 reads of past revisions were answered although a Compact had covered them. `import` copies changes, and no Compact that comes while it follows. That is open.
 Seeds 610 to 4,000 of the simulator, with liars, found one stall, at seed 2233. That is open too.
 

@@ -1,6 +1,6 @@
 # Simulator seeds after the fixes
 
-With this round's fixes merged, the simulator ran fresh seeds in all four modes, while the last fixes were still being made.
+With the fixes merged, the simulator ran fresh seeds in all four modes, while the last fixes were still being made.
 
 | build | seeds | failed |
 |---|--:|---|

@@ -21,7 +21,7 @@ Reads, writes, watches, answers of request ids, a standby's requests to the lead
 So the request goes on with zeros, and its result is replaced by the error. That is the one place where a wrong value exists, and two mutants guard it. A state machine must ask for
 it, since an embedder's might panic on zeros.
 
-**A second window.** The last round's plan was to put a read's page at the front of the refill's window. But an acceptor takes three requests at once, so under
+**A second window.** The earlier plan was to put a read's page at the front of the refill's window. But an acceptor takes three requests at once, so under
 steady reads every free place would go to a tiny page, and the refill would starve. A second `Pull` reuses the ranking of sources and the handling of liars.
 
 **A release that races a fetch** needs no rule. A request is tried again after 0.2 s without progress, on a newer state, which no longer has the dead row.
@@ -64,7 +64,7 @@ The latency and the rate of reads during a refill were not measured.
 
 ## The list of live values
 
-Releases, compaction and backfills waited for a census of the index, which is minutes at 250 million. [The last round](repair-in-windows.md#the-count-after-a-start) rejected saving the list,
+Releases, compaction and backfills waited for a census of the index, which is minutes at 250 million. [The earlier design](repair-in-windows.md#the-count-after-a-start) rejected saving the list,
 at over 1 GB for each checkpoint. But it need not follow checkpoints: any list will do whose later headers are still in the log. It is saved once those are twice its size,
 which adds about 1% to what a keeper writes with records of 8 KB.
 

@@ -12,7 +12,7 @@ directory's checksum covers the role too, for the case that only that file is co
 
 **Tests.** `TestAKeeperOnAnAcceptorsFolderDeniesNobody`; `formats::a_folder_of_the_other_role_is_refused_and_left_as_it_is`.
 
-**Cost.** The stamp's name and a keeper's directory file change, within this round's one change of format.
+**Cost.** The stamp's name and a keeper's directory file change, within a change of format that was due anyway.
 
 ## An independent attempt to break it
 

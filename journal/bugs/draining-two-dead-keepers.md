@@ -15,5 +15,5 @@ A silent keeper used to be dropped as soon as the newcomer answered, or its plac
 **Tests.** `TestTwoDeadKeepersAreDrained`, `TestAnyTwoDeadMachinesAreDrained` (its two cases with a dead newcomer) and `TestMovesWaitForNoThirdKeeper` failed before the fix.
 The simulator [drains dead machines](a-move-that-could-not-be-cancelled.md) too.
 
-**Cost.** The membership, and so every opening, grows by a byte or two. That changes the hard state, the directory and the protocol, within this round's one change of format: a folder
+**Cost.** The membership, and so every opening, grows by a byte or two. That changes the hard state, the directory and the protocol, within a change of format that was due anyway: a folder
 written earlier in the round has the same stamp, and cannot be read. Two dead keepers of one shard are replaced one after the other, and `rebalance` returns only once their successors have caught up.

@@ -161,6 +161,7 @@ pub fn each_leak_is_caught(clean: &Evidence) {
     };
     let (own, other) = (deal(&value, number), deal(&value, AcceptorId(1)));
     let with_end = |end: &[u8]| Bytes::from([&own[..own.len() - end.len()], end].concat());
+    let last_byte_changed = with_end(&[!own[own.len() - 1]]);
     let body = clean.dealer.sealer().seal(&ValueKey::random(&mut rand::rng()), &plain);
     let rekeyed = Value { body, ..value };
 
@@ -169,7 +170,7 @@ pub fn each_leak_is_caught(clean: &Evidence) {
         (only_its_own_fragments, "a second version of a fragment", deal(&rekeyed, number)),
         (no_secret_appears, "15 bytes of a value in a fragment", with_end(&plain[1001..1016])),
         (no_secret_appears, "a value's key in a fragment", with_end(reference.key.expose())),
-        (fragments_look_random, "a key stream that is used twice", with_end(&[1])),
+        (fragments_look_random, "a key stream that is used twice", last_byte_changed),
         (fragments_look_random, "a value under a weak cipher", weakly_sealed(4 << 20)),
         (sizes_fall_in_classes, "a value that is not padded", own.slice(..own.len() - 5)),
     ];

@@ -11,7 +11,7 @@ import (
 	"blindlog/verify/cluster"
 )
 
-func TestLeasesAreListedInOrderAndNoWatchStartsBelowZero(t *testing.T) {
+func TestLeasesAreListedInTheOrderOfTheirGrants(t *testing.T) {
 	t.Parallel()
 	c := cluster.ForTest(t, cluster.Options{})
 	client := connect(t, c, c.Keepers()...)

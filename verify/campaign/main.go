@@ -120,7 +120,7 @@ func main() {
 
 func summarize(results []result) {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "\n\trounds\tfailed\tfaults\trequests\twrites saved\trefused\tunknown\tevents watched\tresumed: median\tslowest\t")
+	fmt.Fprintln(table, "\n\trounds\tfailed\tfaults\trequests\twrites saved\trefused\tunknown\tanswer gone\tevents watched\tresumed: median\tslowest\t")
 	var parts []string
 	for _, r := range results {
 		if !slices.Contains(parts, r.part) {
@@ -143,8 +143,8 @@ func summarize(results []result) {
 			median = times[len(times)/2].Round(time.Millisecond).String()
 			slowest = times[len(times)-1].Round(time.Millisecond).String()
 		}
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%s\t%s\t\n",
-			part, rounds, failed, sum.Faults, sum.Requests, sum.Saved, sum.Refused, sum.Unknown, sum.Events, median, slowest)
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%s\t%s\t\n",
+			part, rounds, failed, sum.Faults, sum.Requests, sum.Saved, sum.Refused, sum.Unknown, sum.AnswerGone, sum.Events, median, slowest)
 	}
 	table.Flush()
 }

@@ -38,7 +38,7 @@ func valuesHaveAnOrigin(operations []Operation) error {
 				return fmt.Errorf("corrupt answer: nobody wrote #%d in %v", record.Value, o)
 			case origin.Outcome == Refused || origin.GuardFailed:
 				return fmt.Errorf("a refused write appeared: %v was seen by %v", origin, o)
-			case origin.Outcome == Answered && origin.Revision != record.Revision:
+			case origin.wasCarriedOut() && origin.Revision != record.Revision:
 				return fmt.Errorf("revision changed: %v has revision %d in %v", origin, record.Revision, o)
 			}
 		}

@@ -27,12 +27,14 @@ func (o Operation) with(change func(*Operation)) Operation {
 
 func unknown(o *Operation)     { o.Answer = Answer{Outcome: Unknown} }
 func refused(o *Operation)     { o.Answer = Answer{Outcome: Refused} }
+func done(o *Operation)        { o.Outcome = Done }
 func slow(o *Operation)        { o.Returned = time.Hour }
 func elsewhere(o *Operation)   { o.Folder = 1 }
 func ifAbsent(o *Operation)    { o.Guard = &Guard{} }
 func guardFailed(o *Operation) { o.Guard, o.GuardFailed = &Guard{}, true }
 func secondKey(o *Operation)   { o.Puts[1] = 9 }
 func garbled(o *Operation)     { o.Garbled = "a flipped bit" }
+func looking(o *Operation)     { o.Looks[0] = true }
 func deleting(o *Operation)    { o.Deletes[0] = true }
 
 func TestPlantedHistories(t *testing.T) {
@@ -46,7 +48,12 @@ func TestPlantedHistories(t *testing.T) {
 		{"unknown write never lands", allowed, []Operation{put(1, 2), put(2, 0).with(unknown), read(2, one)}},
 		{"unknown write lands late", allowed, []Operation{put(1, 0).with(unknown), read(1), read(2, one)}},
 		{"read during a write", allowed, []Operation{put(1, 2), put(2, 3).with(slow), read(2, one), read(3, two)}},
+		{"write without its answer", allowed, []Operation{put(1, 2), put(2, 3).with(looking).with(done), read(3, two)}},
 
+		{"lost write without its answer", impossible, []Operation{put(1, 2).with(done), read(2)}},
+		{"write without its answer lands late", impossible, []Operation{put(1, 2).with(done), read(2), read(2, one)}},
+		{"swap without its answer fails without cause", impossible, []Operation{put(1, 1).with(guardFailed).with(done)}},
+		{"write without its answer executed again", "revision changed", []Operation{put(1, 1).with(done), read(2, one)}},
 		{"lost write", impossible, []Operation{put(1, 2), read(2)}},
 		{"stale read", impossible, []Operation{put(1, 2), put(2, 3), read(3, one)}},
 		{"write seen, then gone", impossible, []Operation{put(1, 0).with(unknown), read(2, one), read(2)}},

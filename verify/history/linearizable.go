@@ -29,10 +29,10 @@ var model = porcupine.Model{
 
 func step(state folder, o *Operation) (possible bool, next folder) {
 	guardFails := o.Guard != nil && state[o.Guard.Key].value != o.Guard.Record.Value
+	if o.wasCarriedOut() && guardFails != o.GuardFailed {
+		return false, state
+	}
 	if o.Outcome == Answered {
-		if guardFails != o.GuardFailed {
-			return false, state
-		}
 		for key, held := range state {
 			if o.Looks[key] && (o.Saw[key].Value != held.value || o.Saw[key].Version != held.version) {
 				return false, state
@@ -66,7 +66,7 @@ func linearizable(operations []Operation, drawingDir string) error {
 		entry := porcupine.Operation{ClientId: o.Server, Input: o, Call: int64(o.Sent), Return: int64(o.Returned)}
 		if o.Outcome == Unknown && o.Writes() {
 			entry.Return = int64(end)
-		} else if o.Outcome != Answered {
+		} else if !o.wasCarriedOut() {
 			continue
 		}
 		folders[o.Folder] = append(folders[o.Folder], entry)

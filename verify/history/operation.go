@@ -44,9 +44,11 @@ const (
 	Answered Outcome = iota
 	Refused          // the server said that it was not done
 	Unknown          // it may take effect at any time after it was sent, or never
+	Done             // it was carried out, but the records in its answer were no longer kept
 )
 
-// Answer is what came back. Only an Answered request has more than an Outcome.
+// Answer is what came back. A request that is Done has only its Revision and GuardFailed. One that
+// is Refused or Unknown has only its Outcome.
 type Answer struct {
 	Outcome     Outcome
 	Saw         [FolderKeys]Record
@@ -68,6 +70,9 @@ type Operation struct {
 func (r Request) Writes() bool {
 	return r.Puts != [FolderKeys]Value{} || r.Deletes != [FolderKeys]bool{}
 }
+
+// wasCarriedOut says whether the client knows so, and at which revision.
+func (a Answer) wasCarriedOut() bool { return a.Outcome == Answered || a.Outcome == Done }
 
 // Saved says whether the server acknowledged a change. A delete must look at what it deletes.
 func (o Operation) Saved() bool {
@@ -102,7 +107,7 @@ func (o Operation) String() string {
 	if o.GuardFailed {
 		say("guard failed")
 	}
-	outcome := [...]string{fmt.Sprint("revision ", o.Revision), "refused", "unknown"}[o.Outcome]
+	outcome := [...]string{fmt.Sprint("revision ", o.Revision), "refused", "unknown", fmt.Sprint("done at ", o.Revision)}[o.Outcome]
 	return fmt.Sprintf("[server %d, folder %d, %v to %v: %s: %s]", o.Server, o.Folder,
 		o.Sent.Round(time.Microsecond), o.Returned.Round(time.Microsecond), strings.Join(words, ", "), outcome)
 }

@@ -143,7 +143,8 @@ func (w *Watch) hasAll(told map[int64][]Event, operations []*Operation) error {
 func (w *Watch) hasNoOthers(told map[int64][]Event, byFolder map[int][]*Operation) error {
 	for revision, events := range told {
 		isOrigin := func(o *Operation) bool {
-			return (o.Outcome == Unknown || o.Saved() && o.Revision == revision) && o.explains(events)
+			mayHaveChanged := o.Saved() || o.Outcome == Done && !o.GuardFailed
+			return (o.Outcome == Unknown || mayHaveChanged && o.Revision == revision) && o.explains(events)
 		}
 		folder := events[0].Folder
 		if w.Folder != AllFolders && w.Folder != folder || !slices.ContainsFunc(byFolder[folder], isOrigin) {

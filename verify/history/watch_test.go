@@ -18,6 +18,7 @@ func TestPlantedWatches(t *testing.T) {
 		put(5, 0).with(refused),
 		put(6, 0).with(unknown), // it took revision 7
 		read(7, Record{6, 1, 7}),
+		put(7, 8).with(done),
 	}
 	for i := range operations {
 		operations[i].Sent, operations[i].Returned = time.Duration(2*i), time.Duration(2*i+1)
@@ -38,7 +39,9 @@ func TestPlantedWatches(t *testing.T) {
 	}{
 		{"plain", allowed, told(1, events(one), events(two, twin, three), progress(4), events(four, gone, six))},
 		{"from the middle, and not to the end", allowed, told(3, events(three, four))},
+		{"put without its answer", allowed, told(7, events(event(7, 2, 8)))},
 
+		{"put without its answer, at another revision", "from nowhere", told(8, events(event(7, 2, 9)))},
 		{"acknowledged put missed", missed, told(1, events(two, twin))},
 		{"delete missed", missed, told(5, progress(6))},
 		{"unknown put that was read, missed", missed, told(6, progress(7))},

@@ -211,7 +211,7 @@ func (t *team) learn(request history.Request, answer history.Answer) {
 	if request.Folder != t.folder || answer.Outcome == history.Refused {
 		return
 	}
-	if answer.Outcome == history.Unknown {
+	if answer.Outcome != history.Answered {
 		t.doubts++
 		return
 	}

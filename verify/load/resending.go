@@ -5,6 +5,8 @@ package load
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -38,8 +40,7 @@ func (l *Load) resend(stopped context.Context, server int, request history.Reque
 		case err == nil:
 			return server, answer, nil
 		case status.Code(err) == codes.AlreadyExists:
-			// It was done, but the records in its answer have left the history. The search finds its place.
-			return server, history.Answer{Outcome: history.Unknown}, err
+			return server, withoutItsRecords(err), err
 		case ctx.Err() != nil:
 			l.unanswered.Add(1)
 			return server, history.Answer{Outcome: history.Unknown}, err
@@ -47,6 +48,18 @@ func (l *Load) resend(stopped context.Context, server int, request history.Reque
 		time.Sleep(pause)
 		server = (server + 1) % len(l.servers)
 	}
+}
+
+// withoutItsRecords reads what is still known of a write whose first answer has left the history.
+func withoutItsRecords(err error) history.Answer {
+	answer := history.Answer{Outcome: history.Done}
+	var succeeded bool
+	_, facts, _ := strings.Cut(err.Error(), "already carried out ")
+	if _, unreadable := fmt.Sscanf(facts, "(revision %d, succeeded %t)", &answer.Revision, &succeeded); unreadable != nil {
+		answer.Garbled = fmt.Sprintf("the error %q", err)
+	}
+	answer.GuardFailed = !succeeded
+	return answer
 }
 
 // isCrowded holds new requests back. Without ids each ends after requestTimeout, which bounds them.

@@ -57,6 +57,7 @@ type Trial struct {
 // Report counts what a trial did.
 type Report struct {
 	Requests, Saved, Refused, Unknown int
+	AnswerGone                        int // writes with ids that were told only their outcome and revision
 	Faults                            int
 	Events, Watches, Compacted        int             // a watch that fell behind the history counts as compacted
 	Resumptions                       []time.Duration // from a fault within the budget to saved writes
@@ -72,6 +73,7 @@ func (r *Report) Add(other Report) {
 	r.Saved += other.Saved
 	r.Refused += other.Refused
 	r.Unknown += other.Unknown
+	r.AnswerGone += other.AnswerGone
 	r.Faults += other.Faults
 	r.Events += other.Events
 	r.Watches += other.Watches
@@ -379,6 +381,8 @@ func (t *Trial) count() {
 			t.report.Refused++
 		case o.Outcome == history.Unknown && o.Writes():
 			t.report.Unknown++
+		case o.Outcome == history.Done:
+			t.report.AnswerGone++
 		}
 	}
 }

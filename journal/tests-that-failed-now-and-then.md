@@ -86,3 +86,19 @@ A temporary file is there for as long as the note's sync takes, so on a busy dis
 It now waits for the note's own name, and demands the same. It then passed 32 runs of 32.
 
 The window itself is real, and beyond the budget. It takes the loss of every keeper that has run and of five acceptors' disks, within about a sync of a salvaged log's first commit.
+
+## `AfterBothSitesAreLostEveryRequestIsAnsweredBeforeTheRefill`
+
+**How it showed.** It failed once in CI, and its output was not kept. We never saw it fail by itself: 19 runs passed, and so did 60 further losses of both sites in loops,
+16 of them with nodes frozen at random. No value was wrong, and no final check failed. So the cause below is a proven way for it to fail, and only the likeliest for that run.
+
+**Cause.** The test was wrong. It wipes both sites under load. If the leader has just then sent a slot to one or two of the five acceptors that are left, recovery rightly waits for
+`declare-lost`, which the test never ran. We froze the keepers at 592 random instants of that load, and the acceptors' logs were in that state at 11. With the state forced by a cut,
+the test failed after 90 s with "no leader".
+
+**Fix.** When its first request fails, it now does what `TestBothSitesLost` does. It declares the two lost only if `status` asks for that, and the logs show the doubt. Any other run is judged as before.
+With the state forced it passed 6 runs of 6, unforced 43 of 43, and 5 of 5 with random acceptors cut off before the loss.
+An independent check found it as strict. Each of the other tests that wipe every keeper beside a dead acceptor follows the runbook or has no load.
+
+**A wrong guess.** The refill's pace follows the load, so it might have ended before the requests. It is far from that: over 3,100 values were always still missing.
+On a crowded machine the slowest request took 4 s, of a patience of 90.

@@ -70,7 +70,7 @@ pub fn rejected(rejection: Rejection) -> Status {
         }
         AnswerGone { .. } => Code::AlreadyExists,
         Loading | Deleting => Code::Unavailable,
-        IdTooOld | NotEmpty | LoadTakenOver | LoadOutOfOrder => Code::FailedPrecondition,
+        IdTooOld | IdAhead | NotEmpty | LoadTakenOver | LoadOutOfOrder => Code::FailedPrecondition,
         LeaseNotFound | LeaseNotCopied(_) => Code::NotFound,
         LeaseExists | LeaseFull => Code::FailedPrecondition,
         LeaseTooLong => Code::OutOfRange,

@@ -101,6 +101,11 @@ pub enum Rejection {
          earlier, or at {last} or later"
     )]
     WithinDelete { before: i64, last: i64 },
+    #[error(
+        "blindlog: this request id was made more than a day ahead of the leader's clock; check the \
+         client's clock and the keepers'"
+    )]
+    IdAhead,
 }
 
 impl Rejection {

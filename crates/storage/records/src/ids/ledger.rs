@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use store::{Error, Footprint, Row, Transaction};
 
 use super::id::Digest;
+use super::times::{Forgotten, Span};
 use crate::rows::inconsistent;
 
 pub const LEDGER: &[u8] = b"i";
@@ -19,15 +20,14 @@ pub const LEDGER: &[u8] = b"i";
 /// Each write copies the open page, and each page costs every keeper a row and a delete.
 const PAGE_BYTES: usize = 1024;
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Ledger {
     /// The closed pages that are still kept.
     pub first: u64,
     pub end: u64,
     /// Of their rows.
     pub bytes: u64,
-    /// The latest time that a forgotten id carried.
-    pub forgotten_ms: u64,
+    pub forgotten: Forgotten,
     /// Of the open page.
     pub dates: Dates,
 }
@@ -36,8 +36,8 @@ pub struct Ledger {
 pub struct Dates {
     /// How long leaders had taken writes when the page was last written.
     pub served_ms: u64,
-    /// The latest time that one of its ids carries.
-    pub made_ms: u64,
+    /// The times that its ids carry, if any does.
+    pub made: Option<Span>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,6 +57,24 @@ impl Ledger {
         row.map_or(Ok((Self::default(), Page(&[]))), split)
     }
 
+    /// Notes the time of the id that is about to be added, and returns the page that is then open.
+    /// A page's ids are at most `span_ms` apart, so that one from a wrong clock drags no others along.
+    pub fn note_time<'a>(
+        &mut self,
+        tx: &mut Transaction,
+        mut open: Page<'a>,
+        made_ms: u64,
+        span_ms: u64,
+    ) -> Page<'a> {
+        let mut made = self.dates.made.map_or(Span::at(made_ms), |it| it.join(Span::at(made_ms)));
+        if made.to - made.from > span_ms {
+            self.close(tx, open, None);
+            (open, made) = (Page(&[]), Span::at(made_ms));
+        }
+        self.dates.made = Some(made);
+        open
+    }
+
     /// Saves it, with one more entry in its `open` page.
     pub fn add(mut self, tx: &mut Transaction, open: Page, entry: &Entry) {
         let head = join(&self, open, Some(entry));
@@ -69,28 +87,38 @@ impl Ledger {
 
     /// It must be saved afterwards.
     pub fn close(&mut self, tx: &mut Transaction, open: Page, last: Option<&Entry>) {
-        let head = join(&self.dates, open, last);
-        let footprint = tx.replace(&page_key(self.end), Footprint::default(), &head, Bytes::new());
-        self.bytes += footprint.bytes() as u64;
-        self.end += 1;
-        self.dates.made_ms = 0;
+        self.append(tx, &join(&self.dates, open, last));
+        self.dates.made = None;
     }
 
-    /// Deletes the first page if it was written at `served_ms` or before. It must be saved afterwards.
-    pub fn forget_first(&mut self, tx: &mut Transaction, served_ms: u64) -> Result<bool, Error> {
+    /// Deletes the first page if it was written at `served_ms` or before. If one of its ids was made
+    /// after `passed_ms`, the page goes to the end for another round. It must be saved afterwards.
+    pub fn forget_first(
+        &mut self,
+        tx: &mut Transaction,
+        served_ms: u64,
+        passed_ms: u64,
+    ) -> Result<bool, Error> {
         if self.first == self.end {
             return Ok(false);
         }
         let key = page_key(self.first);
         let row = tx.get_uncharged(&key)?.ok_or_else(inconsistent)?;
-        let (dates, _) = Page::decode(&row)?;
+        let (dates, page) = Page::decode(&row)?;
         if dates.served_ms > served_ms {
             return Ok(false);
         }
         let footprint = row.footprint(&key);
         tx.remove(&key, footprint);
         self.bytes = self.bytes.checked_sub(footprint.bytes() as u64).ok_or_else(inconsistent)?;
-        self.forgotten_ms = self.forgotten_ms.max(dates.made_ms);
+        match dates.made {
+            Some(made) if made.to > passed_ms => {
+                let dates = Dates { served_ms: self.dates.served_ms, ..dates };
+                self.append(tx, &join(&dates, page, None));
+            }
+            Some(made) => self.forgotten.add(made),
+            None => {}
+        }
         self.first += 1;
         Ok(true)
     }
@@ -98,6 +126,12 @@ impl Ledger {
     /// With an empty open page.
     pub fn save(&self, tx: &mut Transaction) {
         tx.put(LEDGER, &join(self, Page(&[]), None), Bytes::new());
+    }
+
+    fn append(&mut self, tx: &mut Transaction, head: &[u8]) {
+        let footprint = tx.replace(&page_key(self.end), Footprint::default(), head, Bytes::new());
+        self.bytes += footprint.bytes() as u64;
+        self.end += 1;
     }
 }
 
@@ -156,10 +190,11 @@ mod tests {
     /// If this fails, the ids that earlier releases stored are misread.
     #[test]
     fn rows_are_spelled_as_those_already_on_disks() {
-        let dates = Dates { served_ms: 5, made_ms: 6 };
-        let ledger = Ledger { first: 1, end: 2, bytes: 3, forgotten_ms: 4, dates };
+        let dates = Dates { served_ms: 5, made: Some(Span { from: 6, to: 7 }) };
+        let mut ledger = Ledger { first: 1, end: 2, bytes: 3, dates, ..Default::default() };
+        ledger.forgotten.add(Span::at(4));
         let entry = Entry { digest: [7; 16], request_hash: [8; 8], answer: &[9] };
-        let spelled = [&[1, 2, 3, 4, 5, 6][..], &[7; 16], &[8; 8], &[1, 9]].concat();
+        let spelled = [&[1, 2, 3, 1, 4, 4, 5, 1, 6, 7][..], &[7; 16], &[8; 8], &[1, 9]].concat();
         assert_eq!(join(&ledger, Page(&[]), Some(&entry)), spelled);
         assert_eq!(page_key(1), *b"i\0\0\0\0\0\0\0\x01");
     }

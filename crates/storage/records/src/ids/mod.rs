@@ -5,12 +5,15 @@
 //! without a lookup. Every keeper keeps them up to date, so that a new leader has nothing to load.
 //!
 //! Ids age by the time for which leaders have taken writes, so neither a wrong clock nor an outage
-//! shortens their life. `journal/request-ids.md` has the designs that this was weighed against.
+//! shortens their life. A UUIDv7 whose time is among the forgotten [`times`] is always refused, so no
+//! clock can have it applied twice. The leader's clock only keeps the present out of those times.
+//! `journal/request-ids.md` has the designs that this was weighed against.
 
 mod answer;
 mod hints;
 mod id;
 mod ledger;
+mod times;
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -37,6 +40,10 @@ const PAGES_WHILE_LOADING: u64 = 4096;
 const PAGES_LOOKED_UP_MAX: u64 = 32;
 /// With each batch. An idle leader makes thirty a second, which still frees 200,000 ids.
 const PAGES_FORGOTTEN_AT_ONCE: usize = 256;
+
+/// An id is kept until its time has passed, so one from further ahead would hold its room too long.
+/// A clock that is set to the wrong time zone stays within this.
+const AHEAD_MAX_MS: u64 = Duration::from_hours(24).as_millis() as u64;
 
 /// The last eighth of the room is shared out, so that no one client can keep the others from writing.
 const RESERVE_DIVISOR: u64 = 8;
@@ -120,8 +127,14 @@ impl Ids {
             // Even a reply takes a slot, and the room that is left is the cleaning's.
             return if tx.is_held() { Err(Error::Refused(Lack::Cleaning)) } else { Ok(reply) };
         }
-        if self.may_be_forgotten(id, &ledger, tx) {
-            return Ok(reject(Rejection::IdTooOld));
+        if let Some(made_ms) = id.made_at_ms {
+            if ledger.forgotten.contains(made_ms) {
+                return Ok(reject(Rejection::IdTooOld));
+            }
+            // This leader's clock may be far behind, but some leader's has passed what is forgotten.
+            if made_ms > now_ms(tx).max(ledger.forgotten.latest_ms()) + AHEAD_MAX_MS {
+                return Ok(reject(Rejection::IdAhead));
+            }
         }
         let reply = execute(command, tx)?;
         let Some(answer) = answer::to_keep(id, &reply) else { return Ok(reply) };
@@ -130,7 +143,7 @@ impl Ids {
             tx.discard();
             return into_reply(Err(lack.into()));
         }
-        ledger.dates.made_ms = ledger.dates.made_ms.max(id.made_at_ms.unwrap_or(0));
+        let open = id.made_at_ms.map_or(open, |it| ledger.note_time(tx, open, it, self.skew_ms()));
         ledger.add(tx, open, &entry);
         Ok(reply)
     }
@@ -149,8 +162,9 @@ impl Ids {
             ledger.close(tx, open, None);
         }
         if let Some(due_ms) = ledger.dates.served_ms.checked_sub(self.kept_ms()) {
+            let passed_ms = now_ms(tx).saturating_sub(self.skew_ms());
             for _ in 0..PAGES_FORGOTTEN_AT_ONCE {
-                if !ledger.forget_first(tx, due_ms)? {
+                if !ledger.forget_first(tx, due_ms, passed_ms)? {
                     break;
                 }
             }
@@ -250,13 +264,6 @@ impl Ids {
         reply_in(open)
     }
 
-    /// An id that is fresh by the leader's clock always passes. One that a fast clock made would
-    /// otherwise, once forgotten, make every other client's ids look old.
-    fn may_be_forgotten(&self, id: &RequestId, ledger: &Ledger, tx: &Transaction) -> bool {
-        let is_fresh = |made_ms: u64| made_ms.abs_diff(now_ms(tx)) < self.kept_ms() / 2;
-        id.made_at_ms.is_some_and(|it| it <= ledger.forgotten_ms && !is_fresh(it))
-    }
-
     fn take_room(
         &self,
         id: &RequestId,
@@ -279,6 +286,11 @@ impl Ids {
         if frees_nothing && !take(Ration::LowOnSpace, LOW_ON_SPACE_BYTES) {
             return Err(Rejection::NoSpace);
         }
+        // Such an id holds its room for up to a day, so half is left to those that do not.
+        let is_ahead = id.made_at_ms.is_some_and(|it| it > now_ms(tx) + self.kept_ms());
+        if is_ahead && ledger.bytes >= self.limits.bytes / 2 {
+            return Err(Rejection::TooManyIds);
+        }
         let reserve = self.limits.bytes / RESERVE_DIVISOR;
         let is_in_reserve = ledger.bytes >= self.limits.bytes - reserve;
         let has_share = || take(Ration::Reserve(id.client), reserve / RESERVE_SHARES);
@@ -295,6 +307,11 @@ impl Ids {
 
     fn kept_ms(&self) -> u64 {
         self.limits.kept_for.as_millis() as u64
+    }
+
+    /// By how much a client's clock may differ from the leader's at no cost.
+    fn skew_ms(&self) -> u64 {
+        self.kept_ms() / 2
     }
 }
 

@@ -1,6 +1,8 @@
 //! Writes with request ids: once only, with the first answer, and what happens past each limit.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::collections::BTreeMap;
+use std::iter::zip;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use etcd_proto::compare::{CompareTarget, TargetUnion};
@@ -13,6 +15,7 @@ use store::{ClientId, View};
 use crate::rig::*;
 
 const MINUTE: Duration = Duration::from_mins(1);
+const HOUR: Duration = Duration::from_hours(1);
 
 fn command(client: u64, id: &str, request: &Request, limit: ResponseLimit) -> Bytes {
     let (name, mut command) = (format!("clinic-{client}"), Vec::new());
@@ -24,6 +27,13 @@ fn command(client: u64, id: &str, request: &Request, limit: ResponseLimit) -> By
 
 fn with_id(id: impl ToString, request: &Request) -> Bytes {
     command(0, &id.to_string(), request, ResponseLimit::Full)
+}
+
+/// Its id is a UUIDv7, the same for the same time.
+fn put_made_at(time: SystemTime) -> Bytes {
+    let made_ms = time.duration_since(UNIX_EPOCH).unwrap().as_millis();
+    let id = format!("{:08x}-{:04x}-7000-8000-000000000000", made_ms >> 16, made_ms as u16);
+    with_id(id, &put("a", "1"))
 }
 
 fn put_returning(key: &str, value: impl Into<Bytes>) -> Request {
@@ -63,11 +73,6 @@ impl Rig {
             self.commit();
         }
         self.since_last_run = None;
-    }
-
-    fn uuid_v7(&self, serial: u8) -> String {
-        let made_ms = self.now.duration_since(UNIX_EPOCH).unwrap().as_millis();
-        format!("{:08x}-{:04x}-7000-8000-0000000000{serial:02x}", made_ms >> 16, made_ms as u16)
     }
 }
 
@@ -256,29 +261,105 @@ fn ids_last_for_ten_minutes_of_service_whatever_the_clock_does_and_then_leave_no
 }
 
 #[test]
-fn a_forgotten_uuid_v7_is_refused_and_no_wrong_clock_shuts_others_out() {
-    let (mut rig, request) = (Rig::new(FOREVER), put("a", "1"));
-    let (old, start) = (with_id(rig.uuid_v7(0), &request), rig.now);
-    rig.send(old.clone()).unwrap();
-    rig.now += 60 * MINUTE;
-    let ahead = with_id(rig.uuid_v7(1), &request);
-    rig.now = start + MINUTE;
-    assert_eq!(rig.send(ahead.clone()), rig.send(ahead.clone()));
+fn a_forgotten_uuid_v7_is_refused_whatever_the_leaders_clock_shows() {
+    let mut rig = Rig::new(FOREVER);
+    let start = rig.now;
+    // Far more gaps than are kept open, in no order.
+    let made_at = [3, 0, 50, 7, 41, 20, 9, 33, 1, 27].map(|it| start - it * 10 * MINUTE);
+    made_at.iter().for_each(|&it| _ = rig.send(put_made_at(it)).unwrap());
     rig.serve_for(12 * MINUTE);
-    assert_eq!(rig.send(old.clone()), Err(Rejection::IdTooOld));
-    assert_eq!(rig.send(ahead), Err(Rejection::IdTooOld));
-    assert!(rig.send(with_id(rig.uuid_v7(2), &request)).is_ok());
-    // The leader's clock is set back.
-    rig.now = start - 60 * MINUTE;
-    assert_eq!(rig.send(old), Err(Rejection::IdTooOld));
-    assert_eq!(rig.revision(), 4);
+    for made_at in made_at {
+        for leaders_clock in [made_at, made_at - HOUR, made_at + HOUR, UNIX_EPOCH] {
+            rig.now = leaders_clock;
+            assert_eq!(rig.send(put_made_at(made_at)), Err(Rejection::IdTooOld));
+        }
+    }
+    assert_eq!(rig.revision(), 11);
+}
 
-    // All clocks are a day ahead for a while.
-    rig.now = start + 24 * 60 * MINUTE;
-    rig.send(with_id(rig.uuid_v7(3), &request)).unwrap();
+#[test]
+fn no_uuid_v7_is_applied_twice_however_all_clocks_jump() {
+    for seed in 0..4 {
+        let (mut rig, mut dice) = (Rig::new(FOREVER), StdRng::seed_from_u64(seed));
+        let limits = IdLimits { kept_for: Duration::from_secs(4), ..IdLimits::default() };
+        let (start, mut applied, mut refused) = (rig.now, BTreeMap::new(), 0);
+        for round in 0..600 {
+            if round % 100 == 0 {
+                rig.lead_with(Records::new(FOREVER).with_id_limits(limits));
+            }
+            let mut any_time = || start + Duration::from_secs(dice.random_range(0..round + 1));
+            rig.now = any_time();
+            let made_at = [any_time(), any_time(), rig.now];
+            for (made_at, outcome) in zip(made_at, rig.execute(made_at.map(put_made_at).into())) {
+                match outcome {
+                    Err(Rejection::IdTooOld) => refused += applied.contains_key(&made_at) as usize,
+                    _ => assert_eq!(*applied.entry(made_at).or_insert(outcome.clone()), outcome),
+                }
+            }
+            rig.serve_for(Duration::from_secs(1));
+        }
+        assert_eq!(rig.revision() as usize, 1 + applied.len());
+        assert!(applied.len() > 50 && refused > 50, "{} and {refused}", applied.len());
+        rig.rows();
+    }
+}
+
+#[test]
+fn a_client_whose_clock_is_ahead_shuts_nobody_out() {
+    let mut rig = Rig::new(FOREVER);
+    let (right, ahead) = (put_made_at(rig.now), put_made_at(rig.now + HOUR));
+    let first = rig.execute(vec![right.clone(), ahead.clone()]).remove(1);
+    assert_eq!(rig.send(put_made_at(rig.now + 25 * HOUR)), Err(Rejection::IdAhead));
+    for minute in 1..=80 {
+        rig.serve_for(MINUTE);
+        let odd = Duration::from_millis(minute);
+        for made_at in [rig.now + odd, rig.now + HOUR - odd, rig.now - 5 * MINUTE - odd * 100] {
+            assert!(rig.send(put_made_at(made_at)).is_ok(), "in minute {minute}");
+        }
+        // Only the ids from ahead wait for their time.
+        assert!(minute < 12 || rig.send(right.clone()) == Err(Rejection::IdTooOld));
+        assert!(minute > 60 || rig.send(ahead.clone()) == first);
+    }
+    assert_eq!(rig.send(ahead), Err(Rejection::IdTooOld));
+    assert_eq!(rig.revision(), 3 + 3 * 80);
+}
+
+#[test]
+fn ids_from_ahead_leave_half_the_room_to_others() {
+    let mut rig = Rig::new(FOREVER);
+    let limits = IdLimits { bytes: 64 << 10, ..IdLimits::default() };
+    rig.lead_with(Records::new(FOREVER).with_id_limits(limits));
+    let now = rig.now;
+    let mut send_many = |from: SystemTime, count: u64| {
+        rig.execute((0..count).map(|it| put_made_at(from + Duration::from_millis(it))).collect())
+    };
+    let ahead = send_many(now + HOUR, 2000);
+    assert!(ahead[..800].iter().all(Result::is_ok));
+    assert_eq!(ahead[1999], Err(Rejection::TooManyIds));
+    assert!(send_many(now, 600).iter().all(Result::is_ok));
+}
+
+#[test]
+fn a_leader_whose_clock_is_wrong_shuts_nobody_out_even_if_a_client_shares_it() {
+    let mut rig = Rig::new(FOREVER);
+    let mut truth = rig.now;
+    let year = 365 * 24 * HOUR;
+    for (ahead, behind) in [(0, 0), (0, 1), (0, 0), (1, 0), (0, 0)] {
+        for _ in 0..25 {
+            rig.now = truth + ahead * year - behind * year;
+            let made_at = [truth, truth + ahead * year + Duration::from_millis(1)];
+            let outcomes = rig.execute(made_at.map(put_made_at).into());
+            assert!(matches!(outcomes[..], [Ok(_), Ok(_)]), "{ahead}, {behind}: {outcomes:?}");
+            rig.serve_for(MINUTE);
+            truth += MINUTE;
+        }
+    }
     rig.serve_for(12 * MINUTE);
-    rig.now = start + 30 * MINUTE;
-    assert!(rig.send(with_id(rig.uuid_v7(4), &request)).is_ok());
+    // What is left are the ids of the year ahead that were not yet due when the clock was set right.
+    rig.now += year;
+    rig.serve_for(12 * MINUTE);
+    assert_eq!(rig.reader.snapshot().scan(b"i", Some(b"j")).count(), 1);
+    rig.rows();
 }
 
 #[test]

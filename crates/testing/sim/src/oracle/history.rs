@@ -61,7 +61,6 @@ struct Execution {
     parent: usize,
     depth: usize,
     reply: Bytes,
-    leaders_clock: Option<std::time::SystemTime>,
 }
 
 /// The record store, with the signing around it.
@@ -169,13 +168,13 @@ impl History {
         assert!(is_on_path, "P1: a write that clients had seen is gone");
 
         for execution in news.into_iter().rev() {
-            let Execution { write: number, ref reply, leaders_clock, .. } = executions[execution];
+            let Execution { write: number, ref reply, .. } = executions[execution];
             let mut model = self.latest().clone();
             let write = &mut self.writes[number];
             assert!(!write.is_refused, "P4: write {number} was refused, yet took effect");
             assert!(!write.is_applied, "P4: write {number} took effect twice");
             write.is_applied = true;
-            if write.first.is_none_or(|first| self.ids.check(first, reply, leaders_clock)) {
+            if write.first.is_none_or(|first| self.ids.check(first, reply)) {
                 model.check_reply(&write.operation, write.first.unwrap_or(number), reply.clone());
             }
             self.path.push((execution, model));
@@ -202,13 +201,7 @@ impl StateMachine for Signing {
         let mut executions = self.executions.lock();
         let (number, depth) = (executions.len(), executions[parent].depth + 1);
         tx.put(SIGNATURE_KEY, &numbered(number, &[]), Bytes::new());
-        executions.push(Execution {
-            write,
-            parent,
-            depth,
-            reply: reply.clone(),
-            leaders_clock: Some(tx.now()),
-        });
+        executions.push(Execution { write, parent, depth, reply: reply.clone() });
         Ok(numbered(number, &reply))
     }
 

@@ -2,10 +2,9 @@
 //! its answer or are told why not.
 //!
 //! The ids are UUIDv7s, so a write must not take effect twice even after its id is forgotten.
-//! `docs/request-ids.md` has the one exception: a leader whose clock is so far behind that the id looks new.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use bytes::Bytes;
 use records::{IdLimits, Rejection, Request, RequestId};
@@ -23,18 +22,8 @@ pub struct RequestIds(BTreeMap<usize, Write>);
 
 struct Write {
     id: RequestId,
-    made_at: Duration,
-    last_tried_at: Duration,
     /// Of the try that took effect.
     reply: Option<Bytes>,
-}
-
-impl Write {
-    fn is_old_but_looks_new(&self, leaders_clock: SystemTime) -> bool {
-        let shown = leaders_clock.duration_since(UNIX_EPOCH).expect("no clock is that far behind");
-        self.last_tried_at - self.made_at >= ID_LIMITS.kept_for
-            && shown.abs_diff(WALL_CLOCK_AT_FIRST + self.made_at) < ID_LIMITS.kept_for / 2
-    }
 }
 
 impl RequestIds {
@@ -45,9 +34,8 @@ impl RequestIds {
             let id = format!("{:08x}-{:04x}-7000-8000-{first:012x}", made_ms >> 16, made_ms as u16);
             let request = Request::decode(command.clone()).expect("it is for the record store");
             let id = RequestId::new(("clinic", ClientId(0)), id.as_bytes(), &request, &command);
-            Write { id: id.expect("it is short"), made_at: now, last_tried_at: now, reply: None }
+            Write { id: id.expect("it is short"), reply: None }
         });
-        write.last_tried_at = now;
         let mut with_id = Vec::new();
         write.id.encode(&mut with_id);
         with_id.extend_from_slice(&command);
@@ -60,25 +48,12 @@ impl RequestIds {
     }
 
     /// Takes each try that commits, in the log's order. Returns whether this one took effect.
-    pub fn check(
-        &mut self,
-        first: usize,
-        reply: &Bytes,
-        leaders_clock: Option<SystemTime>,
-    ) -> bool {
+    pub fn check(&mut self, first: usize, reply: &Bytes) -> bool {
         let write = self.0.get_mut(&first).expect("it has begun");
         match (records::decode_reply(reply.clone()).expect("it is a reply"), &write.reply) {
             (Err(Rejection::IdTooOld), _) => tracing::info!("a write's id was too old"),
             (Err(Rejection::AnswerGone { .. }), Some(_)) => {
                 tracing::info!("a write's first answer had been compacted")
-            }
-            (_, Some(first_reply))
-                if reply != first_reply
-                    && leaders_clock.is_some_and(|it| write.is_old_but_looks_new(it)) =>
-            {
-                tracing::info!("a leader whose clock is far behind took a forgotten id for new");
-                write.reply = Some(reply.clone());
-                return true;
             }
             (_, Some(first_reply)) => {
                 assert!(

@@ -44,11 +44,8 @@ Rejections are remembered, or a late copy of a write could be applied after its 
 Ids age by the monotonic time for which leaders have run, with gaps over a second left out. So no clock that is set, and no outage, shortens their life. A failover loses the time for which
 the old leader had been idle, which only lengthens it.
 
-Past the horizon an opaque id cannot be told from a new one. A UUIDv7 can: the ledger keeps the latest time among the ids that it has forgotten, and refuses any that is no later.
-One horizon for each name would be exact under any clock, but one machine with a fast clock would then shut out its whole name, perhaps for years. So there is one horizon, and an id within five minutes
-of the leader's clock always passes. At first, ids from further ahead counted as having no time. The simulator's first 300 seeds passed, but seed 2973, and 1289 with liars, set the leader's clock back and had a forgotten
-write applied twice. Now every id moves the horizon. **What is left:** a forgotten id passes if a clock is wrong by about the id's age. Nothing tells that from a fresh id after a fast client has moved the horizon, and to refuse both
-would let one wrong clock stop all writes. The simulator does not excuse that case, and 3,200 seeds did not meet it. The examples first sent random ids. An independent review pointed out that a process which is suspended between two tries then writes twice. They now send UUIDv7.
+Past the horizon an opaque id cannot be told from a new one. A UUIDv7 can, by its time: [request-ids-and-clocks](request-ids-and-clocks.md).
+The examples first sent random ids. An independent review pointed out that a process which is suspended between two tries then writes twice. They now send UUIDv7.
 
 ## Receipts stay
 

@@ -128,6 +128,8 @@ func TestAnIDThatCannotBeHonouredIsToldWhy(t *testing.T) {
 	expect(ctx, longest+"x", put, codes.InvalidArgument, "1 to 64 bytes")
 	expect(ctx, "", put, codes.InvalidArgument, "1 to 64 bytes")
 	expect(withID(ctx, "one"), "two", put, codes.InvalidArgument, "may have one")
+	const madeIn2096 = "03a00000-0000-7000-8000-000000000000"
+	expect(ctx, madeIn2096, put, codes.FailedPrecondition, "ahead of the leader's clock")
 	expect(ctx, "remove", remove, codes.OK, "")
 	_, err := client.Compact(ctx, 3)
 	must(t, err)

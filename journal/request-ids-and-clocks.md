@@ -39,11 +39,14 @@ The last column is one wrong clock if a client runs on a keeper's machine, or if
 - **There are four spans.** A fifth closes the gap whose width, less the length of the span after it, is least. Keeping the widest gaps would keep old holidays for ever.
 - **The room is bounded.** An id more than a day ahead is refused. A day covers a wrong time zone. It counts from the leader's clock or the latest forgotten time, whichever is later, so a busy leader whose clock falls back by years goes on for a day.
   Ids from more than 11 minutes ahead are taken only while half the room is free. We missed that at first: by arithmetic, a client a day ahead at 1,100 writes a second would have filled all of it.
+- **Which ids have a time.** Only those from 2020 on had one, so a client whose clock was never set could still write twice. An independent check found that, and the lower bound is gone.
+  Bare hex digits no longer have one: one in 7,800 random strings of 32 would have been refused as a UUIDv7 from ahead.
 
 ## What is left
 
-These cost only availability, and `docs/request-ids.md` states them.
+A UUIDv7 without hyphens, or dated after 2100, counts as opaque, and is applied again after 11 minutes. Without the bound at 2100, one in 64 random strings that only have a UUID's hyphens would be refused. With it, one in 7,800 is.
+The rest costs only availability.
 
 - Under a leader that is over 11 minutes behind, every UUIDv7 is one from ahead. At 40,000 writes a second, half the room is gone after 20 minutes, and at 1,000 after 13 hours, if the error is that large. No leader is replaced for its clock.
 - After a leader and a client were both ahead, the true time one day reaches the span that they left. With bounded memory nothing tells a new id from a forgotten one there. The refusals can last twice as long as the clocks were wrong.
-  If three wider gaps from idle times are still open, the jump's gap is closed at once, and they last for the whole error.
+  If three wider gaps, from idle times or stray ids, are still open, the jump's gap is closed at once, and they last for the whole error.

@@ -1,8 +1,6 @@
 //! A [`RequestId`] is what the leader needs to know of a write's id. The keeper that takes the
 //! write works it out, and puts it in front of the command.
 
-use std::ops::Range;
-
 use aws_lc_rs::digest::{Context, SHA256};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -17,8 +15,8 @@ pub const ID_BYTES_MAX: usize = 64;
 /// Opens a command that has an id.
 const WITH_ID: u8 = b'i';
 
-/// From 2020 to 2100, in milliseconds. Random digits in the shape of a UUID seldom fall in it.
-const PLAUSIBLE_TIMES: Range<u64> = 1_577_836_800_000..4_102_444_800_000;
+/// The year 2100. Random digits in the shape of a UUID seldom show an earlier time.
+const PLAUSIBLE_BEFORE_MS: u64 = 4_102_444_800_000;
 
 /// Of a client's name and its id. No client can find one of its own ids that has another's digest.
 pub(super) type Digest = [u8; 16];
@@ -100,9 +98,10 @@ impl RequestId {
     }
 }
 
+/// Bare hex digits have no time. They are most often random, and some would pass for ids from ahead.
 fn made_at_ms(id: &[u8]) -> Option<u64> {
-    let uuid = Uuid::try_parse_ascii(id).ok()?;
+    let uuid = Uuid::try_parse_ascii(id).ok().filter(|_| id.contains(&b'-'))?;
     let is_timed = uuid.get_version_num() == 7 && uuid.get_variant() == uuid::Variant::RFC4122;
     let time = (uuid.as_u128() >> 80) as u64;
-    (is_timed && PLAUSIBLE_TIMES.contains(&time)).then_some(time)
+    (is_timed && time < PLAUSIBLE_BEFORE_MS).then_some(time)
 }

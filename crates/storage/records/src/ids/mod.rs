@@ -282,12 +282,12 @@ impl Ids {
             *taken += postcard::experimental::serialized_size(entry).expect("it is plain") as u64;
             *taken <= bytes_max
         };
+        // Such an id holds its room for up to a day, so it gets no ration, and only half the room.
+        let is_ahead = id.made_at_ms.is_some_and(|it| it > now_ms(tx) + self.kept_ms());
         let frees_nothing = tx.low_on_space() && tx.written_bytes() == 0;
-        if frees_nothing && !take(Ration::LowOnSpace, LOW_ON_SPACE_BYTES) {
+        if frees_nothing && (is_ahead || !take(Ration::LowOnSpace, LOW_ON_SPACE_BYTES)) {
             return Err(Rejection::NoSpace);
         }
-        // Such an id holds its room for up to a day, so half is left to those that do not.
-        let is_ahead = id.made_at_ms.is_some_and(|it| it > now_ms(tx) + self.kept_ms());
         if is_ahead && ledger.bytes >= self.limits.bytes / 2 {
             return Err(Rejection::TooManyIds);
         }

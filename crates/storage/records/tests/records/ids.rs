@@ -29,11 +29,14 @@ fn with_id(id: impl ToString, request: &Request) -> Bytes {
     command(0, &id.to_string(), request, ResponseLimit::Full)
 }
 
-/// Its id is a UUIDv7, the same for the same time.
-fn put_made_at(time: SystemTime) -> Bytes {
+/// The same for the same time.
+fn uuid_v7(time: SystemTime) -> String {
     let made_ms = time.duration_since(UNIX_EPOCH).unwrap().as_millis();
-    let id = format!("{:08x}-{:04x}-7000-8000-000000000000", made_ms >> 16, made_ms as u16);
-    with_id(id, &put("a", "1"))
+    format!("{:08x}-{:04x}-7000-8000-000000000000", made_ms >> 16, made_ms as u16)
+}
+
+fn put_made_at(time: SystemTime) -> Bytes {
+    with_id(uuid_v7(time), &put("a", "1"))
 }
 
 fn put_returning(key: &str, value: impl Into<Bytes>) -> Request {
@@ -265,7 +268,9 @@ fn a_forgotten_uuid_v7_is_refused_whatever_the_leaders_clock_shows() {
     let mut rig = Rig::new(FOREVER);
     let start = rig.now;
     // Far more gaps than are kept open, in no order.
-    let made_at = [3, 0, 50, 7, 41, 20, 9, 33, 1, 27].map(|it| start - it * 10 * MINUTE);
+    let mut made_at = [3, 0, 50, 7, 41, 20, 9, 33, 1, 27].map(|it| start - it * 10 * MINUTE);
+    // A client whose clock was never set.
+    made_at[3] = UNIX_EPOCH + 2 * HOUR;
     made_at.iter().for_each(|&it| _ = rig.send(put_made_at(it)).unwrap());
     rig.serve_for(12 * MINUTE);
     for made_at in made_at {
@@ -322,6 +327,13 @@ fn a_client_whose_clock_is_ahead_shuts_nobody_out() {
     }
     assert_eq!(rig.send(ahead), Err(Rejection::IdTooOld));
     assert_eq!(rig.revision(), 3 + 3 * 80);
+}
+
+#[test]
+fn random_hex_digits_are_never_taken_for_a_time() {
+    let mut rig = Rig::new(FOREVER);
+    let id = uuid_v7(rig.now + 1000 * HOUR).replace('-', "");
+    assert!(rig.send(with_id(id, &put("a", "1"))).is_ok());
 }
 
 #[test]
@@ -386,6 +398,8 @@ fn on_a_full_disk_ids_take_little_room_unless_their_writes_free_some() {
     let mut rig = Rig::new(FOREVER);
     rig.write(put("a", "1")).unwrap();
     rig.low_on_space = true;
+    let from_ahead = with_id(uuid_v7(rig.now + HOUR), &delete("b", ""));
+    assert_eq!(rig.send(from_ahead), Err(Rejection::NoSpace));
     let outcomes = rig.execute((0..10_000).map(|id| with_id(id, &delete("b", ""))).collect());
     assert!(outcomes[..5000].iter().all(Result::is_ok));
     assert_eq!(outcomes[9999], Err(Rejection::NoSpace));

@@ -26,6 +26,7 @@
 - [one-budget](../one-budget.md): one queue, one estimator and one rule for refusals, in place of the many flow controls.
 - [the-worst-seconds](../the-worst-seconds.md): bursts, stalls, overloads and failovers at the peak, and sharing a backlog evenly.
 - [past-saturation](../past-saturation.md): why overloaded links lost most of their rate, paced credit, and what limits a jump and a failover.
+- [after-a-cap](../after-a-cap.md): why a full link gave `no leader`, and why refusals outlasted a cap.
 - [overload](../overload.md): refusing early, and sparing the clients that ask for little.
 - [executor-memory](../executor-memory.md): small commands that write, return or read a great deal.
 - [allocator](../allocator.md): which memory allocator, measured on the whole cluster.

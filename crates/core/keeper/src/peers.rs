@@ -13,6 +13,9 @@ pub(crate) struct Peers {
     id: KeeperId,
     max_age: Duration,
     heartbeats: Vec<Option<(Heartbeat, Duration)>>,
+    /// See [`Peers::is_burdened`].
+    burdened_until: Vec<Duration>,
+    burden_time: Duration,
     served_at: Option<Duration>,
     serving: Streak,
 }
@@ -24,6 +27,8 @@ impl Peers {
             id: settings.id,
             max_age,
             heartbeats: vec![None; settings.keeper_ids().count()],
+            burdened_until: vec![Duration::ZERO; settings.keeper_ids().count()],
+            burden_time: settings.timing().stall,
             served_at: None,
             serving: Streak::default(),
         }
@@ -38,7 +43,15 @@ impl Peers {
         {
             self.served_at = Some(now);
         }
+        if heartbeat.overloaded || heartbeat.queued_writes > 0 && self.is_burdened(from, now) {
+            self.burdened_until[usize::from(from.0)] = now + self.burden_time;
+        }
         self.heartbeats[usize::from(from.0)] = Some((heartbeat, now));
+    }
+
+    /// Whether it has had to refuse writes, and they have kept queueing there since.
+    pub fn is_burdened(&self, id: KeeperId, now: Duration) -> bool {
+        now < self.burdened_until[usize::from(id.0)]
     }
 
     /// How long ago a leader last said that it serves, and has the votes for it.

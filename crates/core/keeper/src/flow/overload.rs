@@ -13,8 +13,10 @@ const GROWING_PERIODS: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct Overload {
-    /// It ends once credit has been to spare for this much longer than it has been short.
+    /// It rises and falls as the wait would, if nothing were refused.
     lasts_for: Duration,
+    /// Lately offered, and refused.
+    bytes: (f64, f64),
     refused_at: Duration,
     observed_at: Duration,
     /// When the present period began, and what was queued then.
@@ -27,8 +29,13 @@ impl Overload {
         !self.lasts_for.is_zero()
     }
 
-    /// The refusals that it causes do not prolong it, or bursts could keep it up for ever.
-    pub fn note_refusal(&mut self, tuning: &Tuning, now: Duration) {
+    pub fn note_offer(&mut self, bytes: usize) {
+        self.bytes.0 += bytes as f64;
+    }
+
+    /// The refusals that it causes do not renew it, or bursts could keep it up for ever.
+    pub fn note_refusal(&mut self, bytes: usize, tuning: &Tuning, now: Duration) {
+        self.bytes.1 += bytes as f64;
         if !self.is_present() {
             tracing::info!("more writes come than can be saved, so the excess is refused");
             self.lasts_for = tuning.request_timeout / 4;
@@ -46,13 +53,15 @@ impl Overload {
 
     pub fn observe(&mut self, is_short_of_credit: bool, tuning: &Tuning, now: Duration) {
         let elapsed = now - std::mem::replace(&mut self.observed_at, now);
-        self.lasts_for = if now - self.refused_at > tuning.request_timeout / 2 {
-            Duration::ZERO
-        } else if is_short_of_credit && self.is_present() {
-            (self.lasts_for + elapsed).min(tuning.request_timeout / 4)
-        } else {
-            self.lasts_for.saturating_sub(elapsed)
-        };
+        let (longest, (offered, refused)) = (tuning.request_timeout / 4, self.bytes);
+        let kept = 1.0 / (1.0 + elapsed.div_duration_f64(longest));
+        self.bytes = (offered * kept, refused * kept);
+        // While credit is to spare nothing adds to it, however much was refused before.
+        let spare = elapsed * u32::from(!is_short_of_credit);
+        let excess = (elapsed - spare).mul_f64((refused / offered.max(1.0)).min(1.0));
+        let goes_on = self.is_present() && now - self.refused_at <= longest * 2;
+        self.lasts_for = (self.lasts_for + excess * 2).saturating_sub(spare * 2).min(longest)
+            * u32::from(goes_on);
     }
 }
 
@@ -78,19 +87,30 @@ mod tests {
     }
 
     #[test]
-    fn it_lasts_only_while_credit_is_mostly_short_and_writes_are_refused() {
-        let lasts = |tenths_short: u64, refuses: bool| {
+    fn it_lasts_only_while_what_is_refused_would_not_have_fitted() {
+        let lasts = |tenths_short: u64, tenths_refused: usize| {
             let (mut overload, tuning) = (Overload::default(), Tuning::default());
-            overload.note_refusal(&tuning, Duration::ZERO);
+            overload.note_refusal(0, &tuning, Duration::ZERO);
             for step in 0..100 {
                 let now = Duration::from_millis(100 * step);
-                overload.observe(step % 10 < tenths_short, &tuning, now);
-                if refuses && overload.is_present() {
-                    overload.note_refusal(&tuning, now);
+                overload.note_offer(10_000);
+                if tenths_refused > 0 && overload.is_present() {
+                    overload.note_refusal(tenths_refused * 1000, &tuning, now);
                 }
+                overload.observe(step % 10 < tenths_short, &tuning, now);
             }
             overload.is_present()
         };
-        assert_eq!([lasts(7, true), lasts(3, true), lasts(10, false)], [true, false, false]);
+        assert_eq!([lasts(7, 5), lasts(10, 1)], [true; 2]);
+        assert_eq!([lasts(3, 5), lasts(7, 1), lasts(10, 0)], [false; 3]);
+    }
+
+    #[test]
+    fn it_ends_soon_after_its_backlog_however_much_was_refused() {
+        let (mut overload, tuning) = (Overload::default(), Tuning::default());
+        overload.note_offer(1 << 20);
+        overload.note_refusal(1 << 20, &tuning, Duration::ZERO);
+        overload.observe(false, &tuning, tuning.request_timeout / 8);
+        assert!(!overload.is_present());
     }
 }

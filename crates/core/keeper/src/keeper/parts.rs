@@ -100,6 +100,7 @@ macro_rules! context {
             copies: &$keeper.copies,
             recent_values: &mut $keeper.recent_values,
             peers: &$keeper.peers,
+            probe: &$keeper.probe,
             liars: &mut $keeper.liars,
             catch_up_rate: &$keeper.catch_up_rate,
             rng: &mut $keeper.rng,

@@ -66,8 +66,8 @@ struct Recipient {
     overload: Overload,
     /// When it last could not be sent any, or became the recipient.
     absent_at: Duration,
-    /// It has refused a write for lack of time or room since the last poll.
-    was_busy: bool,
+    /// What it has refused for lack of time or room since the last poll.
+    refused_bytes: usize,
     /// The last write that was sent before a link broke, and when to give up on those until it.
     losses: Option<(RequestId, Duration)>,
 }
@@ -81,7 +81,7 @@ impl Recipient {
             credit: Credit::new(tuning),
             overload: Overload::default(),
             absent_at: now,
-            was_busy: false,
+            refused_bytes: 0,
             losses: None,
         }
     }
@@ -112,15 +112,6 @@ impl Writes {
     ) {
         let Settings { machine, tuning, .. } = settings;
         let (client, connection) = (machine.client_of(&command), machine.connection_of(&command));
-        let Recipient { credit, overload, .. } = &mut self.latest;
-        let bytes_max = (tuning.queue_bytes + tuning.window_bytes).saturating_mul(BACKLOG_FACTOR);
-        if self.bytes.is_full_for(client, bytes_max)
-            || overload.is_present()
-                && self.unsent.has_its_share(client, connection, credit.bytes())
-        {
-            overload.note_refusal(tuning, now);
-            return out.push(Output::Wrote(request_id, Err(Refusal::Busy)));
-        }
         let write = Write {
             origin: self.origin,
             request_id,
@@ -128,6 +119,16 @@ impl Writes {
             spread_under: None,
             command,
         };
+        let Recipient { credit, overload, .. } = &mut self.latest;
+        overload.note_offer(write.weight());
+        let bytes_max = (tuning.queue_bytes + tuning.window_bytes).saturating_mul(BACKLOG_FACTOR);
+        if self.bytes.is_full_for(client, bytes_max)
+            || overload.is_present()
+                && self.unsent.has_its_share(client, connection, credit.bytes())
+        {
+            overload.note_refusal(write.weight(), tuning, now);
+            return out.push(Output::Wrote(request_id, Err(Refusal::Busy)));
+        }
         self.bytes.add(client, write.weight());
         let deadline = now + settings.tuning.request_timeout;
         self.unsent.insert(Waiting { write, client, connection, arrived_at: now, deadline });
@@ -158,8 +159,10 @@ impl Writes {
         if self.sent.get(&request_id).is_none_or(|sent| sent.to != from) {
             return;
         }
-        self.latest.was_busy |= matches!(outcome, Outcome::Refused(Refusal::Busy));
         let mut waiting = self.take_sent(request_id);
+        if matches!(outcome, Outcome::Refused(Refusal::Busy)) {
+            self.latest.refused_bytes += waiting.write.weight();
+        }
         match outcome {
             Outcome::Done(reply) => {
                 self.congestion.observe(now - waiting.arrived_at, now);
@@ -361,7 +364,7 @@ impl Writes {
     /// What does not drain is refused while the answer can still be "not done", and the rest has
     /// time to commit. The backlog of an election gets longer.
     fn refuse_excess(&mut self, tuning: &Tuning, now: Duration, out: &mut Outbox) {
-        let (timeout, unsent_before) = (tuning.request_timeout, self.unsent.len());
+        let (timeout, unsent_before) = (tuning.request_timeout, self.unsent.bytes());
         self.latest.overload.observe(self.latest.credit.is_spent(), tuning, now);
         if now - self.latest.absent_at < timeout / 4 {
             return self.refuse_unsent_due(now + timeout / 2, Refusal::Busy, out);
@@ -375,11 +378,10 @@ impl Writes {
         }
         let is_hopeless = self.latest.overload.keeps_growing(self.unsent.bytes(), tuning, now)
             && self.unsent.oldest().is_some_and(|it| now - it.arrived_at > timeout / 10);
-        if std::mem::take(&mut self.latest.was_busy)
-            || self.unsent.len() < unsent_before
-            || is_hopeless
-        {
-            self.latest.overload.note_refusal(tuning, now);
+        let refused_bytes =
+            std::mem::take(&mut self.latest.refused_bytes) + unsent_before - self.unsent.bytes();
+        if refused_bytes > 0 || is_hopeless {
+            self.latest.overload.note_refusal(refused_bytes, tuning, now);
         }
     }
 

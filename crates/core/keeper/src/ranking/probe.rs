@@ -230,6 +230,12 @@ impl Probe {
         self.limits.spoil_quorum(self.those(|_, it| !it.is_connected).len())
     }
 
+    /// Whether a quorum last said that it would vote, on connections that still stand. Its answers may
+    /// be long overdue, since probes queue behind shares.
+    pub fn has_connected_voters(&self) -> bool {
+        !self.limits.spoil_quorum(self.those(|_, it| !(it.is_connected && it.votes)).len())
+    }
+
     pub fn has_pool_job_from_before(&self, clock: Duration) -> bool {
         self.jobs.has_pool_job_from_before(clock)
     }

@@ -308,20 +308,34 @@ impl Backups {
             }
             standby.avoided_until = cx.now + standby.avoidance;
         }
+        let spared = self.spared(cx);
         // The other was no better, and only seems so now that it has less to carry.
         let mut others = self.standbys.iter().filter(|it| Some(it.id) != self.chosen);
         let is_avoided = |it: &Standby| cx.now < it.avoided_until;
-        if self.is_chosen_answering(cx) && others.all(is_avoided) {
+        if self.is_chosen_answering(cx) && others.all(is_avoided) && self.chosen != spared {
             return;
         }
         let rank = |it: &&Standby| {
             let is_behind = !cx.peers.can_relay(it.id, cx.now);
             (it.is_late(cx), is_slow(it), is_avoided(it), is_behind, it.is_neighbour, it.id)
         };
-        let best = self.standbys.iter().min_by_key(rank).map(|standby| standby.id);
+        let candidates = self.standbys.iter().filter(|it| Some(it.id) != spared);
+        let best = candidates.min_by_key(rank).map(|standby| standby.id);
         if std::mem::replace(&mut self.chosen, best) != best {
             self.chosen_at = cx.now;
         }
+    }
+
+    /// The backup feeds the other standby, over the link that its own clients' writes need. So if one
+    /// alone is burdened with those, it is spared that. A slow stand-in would keep it burdened.
+    fn spared(&self, cx: &Context) -> Option<KeeperId> {
+        let heartbeat = cx.settings.timing().heartbeat;
+        let is_prompt = |it: &Standby| it.is_present(cx) && it.round_trip <= heartbeat;
+        let is_burdened = |it: &Standby| cx.peers.is_burdened(it.id, cx.now);
+        let can_stand_in =
+            |it: &Standby| !is_burdened(it) && is_prompt(it) && cx.peers.can_relay(it.id, cx.now);
+        let burdened = self.standbys.iter().find(|it| is_burdened(it))?;
+        self.standbys.iter().any(can_stand_in).then_some(burdened.id)
     }
 
     fn is_chosen_answering(&self, cx: &Context) -> bool {

@@ -12,6 +12,7 @@ use crate::liars::Liars;
 use crate::log::Log;
 use crate::outbox::{Outbox, Output};
 use crate::peers::Peers;
+use crate::ranking::Probe;
 use crate::repair::CatchUpRate;
 use crate::settings::Settings;
 use crate::spread::RecentValues;
@@ -23,6 +24,7 @@ pub(crate) struct Context<'a> {
     pub copies: &'a Copies,
     pub recent_values: &'a mut RecentValues,
     pub peers: &'a Peers,
+    pub probe: &'a Probe,
     pub liars: &'a mut Liars,
     pub catch_up_rate: &'a CatchUpRate,
     pub rng: &'a mut StdRng,

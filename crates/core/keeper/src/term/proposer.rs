@@ -204,7 +204,9 @@ impl Proposer {
         let refused =
             if is_outage { self.take_unexecuted() } else { self.queue.take_expired(due_by) };
         for queued in refused.into_iter().chain(self.cold.take_expired(cx.now)) {
-            let refusal = if leader.has_quorum() { Refusal::Busy } else { Refusal::NoLeader };
+            // A full link ends sessions, and the requests for new ones wait behind the same shares.
+            let is_overload = leader.has_quorum() || !is_outage && cx.probe.has_connected_voters();
+            let refusal = if is_overload { Refusal::Busy } else { Refusal::NoLeader };
             outcomes.push((queued.client(), Outcome::Refused(refusal)));
         }
         tell(leader.ballot(), outcomes, cx.out);

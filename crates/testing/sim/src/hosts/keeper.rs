@@ -33,6 +33,8 @@ pub struct KeeperHost {
     pub served: [Duration; 2],
     /// The longest that a client has waited here. One that was refused has waited for ever.
     pub longest_wait: Duration,
+    /// Of a write.
+    pub last_refusal: Option<keeper::Refusal>,
     /// The padding of each sync that has probed its disk.
     pub probes: Vec<u64>,
     index: Arc<MemoryIndex>,
@@ -91,6 +93,7 @@ impl KeeperHost {
             machine: Machine::new(Node::Keeper(id), cx),
             served: [Duration::ZERO; 2],
             longest_wait: Duration::ZERO,
+            last_refusal: None,
             probes: Vec::new(),
             index: Arc::default(),
             harmed: false,
@@ -482,6 +485,7 @@ impl KeeperHost {
                     );
                 }
                 Output::Wrote(request_id, result) => {
+                    self.last_refusal = result.as_ref().err().copied().or(self.last_refusal);
                     let waiting = process.waiting.remove(&request_id).expect("one answer each");
                     let is_served = result.is_ok();
                     if is_served {

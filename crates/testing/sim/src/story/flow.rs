@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use config::Tuning;
+use keeper::{Input, Refusal};
 
 use super::Story;
-use super::scripts::{MS, calm};
+use super::scripts::{MS, acceptor, calm};
 use super::slow_machines::Fault::*;
 use crate::context::{Dice, Node};
+use crate::network::{Cut, Uplink};
 use crate::oracle::Operation;
 
 /// The disks and links could take any number of bytes, so a smaller budget would make no commit quicker.
@@ -50,6 +52,49 @@ fn a_keeper_behind_a_very_slow_link_answers_in_time_and_slows_no_other() {
         let waits = [leader, other].map(|it| story.world.keepers[it].longest_wait);
         assert!(waits.iter().all(|&it| it < 50 * MS), "{waits:?}");
     }
+}
+
+/// It is offered 200 writes a second. Its link carries 120, or 60 if each is also fed to the other.
+#[test]
+fn a_standby_whose_link_is_full_of_its_own_writes_does_not_feed_the_other() {
+    for slow in [1, 2] {
+        let mut story = idle();
+        let slow = story.keepers()[slow];
+        let uplink = Uplink { per_byte: Duration::from_micros(1), ..Uplink::default() };
+        story.world.cx.network.uplinks.insert(Node::Keeper(slow), uplink);
+        let mut saved_in = |seconds| {
+            let before = story.world.cx.oracle.history.latest().revision();
+            for _ in 0..seconds * 10 {
+                story.offer(slow.0.into(), 20);
+                story.wait(100 * MS);
+            }
+            story.world.cx.oracle.history.latest().revision() - before
+        };
+        let (_, saved) = (saved_in(10), saved_in(10));
+        assert!(saved > 1000, "{saved} in ten seconds");
+    }
+}
+
+/// Three acceptors are sent all that they would be, but late, as behind a full link.
+#[test]
+fn a_leader_without_sessions_is_only_busy_while_its_connections_stand() {
+    let refusals = [false, true].map(|connections_break| {
+        let mut story = idle();
+        let (leader, late) = (usize::from(story.leader().0), [1, 2, 3].map(acceptor));
+        let cut = Cut { until: story.world.cx.now + 3000 * MS, holds: true };
+        for keeper in story.keepers() {
+            late.into_iter().for_each(|to| story.world.cx.cut(Node::Keeper(keeper), to, cut));
+        }
+        story.wait(1400 * MS);
+        for id in late.iter().filter(|_| connections_break).map(|it| it.id()) {
+            story.world.keepers[leader]
+                .deliver(Input::AcceptorReconnected(id), &mut story.world.cx);
+        }
+        story.offer(leader, 1);
+        story.wait(1400 * MS);
+        story.world.keepers[leader].last_refusal
+    });
+    assert_eq!(refusals, [Some(Refusal::Busy), Some(Refusal::NoLeader)]);
 }
 
 fn idle() -> Story {

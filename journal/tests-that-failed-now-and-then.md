@@ -102,3 +102,9 @@ An independent check found it as strict. Each of the other tests that wipe every
 
 **A wrong guess.** The refill's pace follows the load, so it might have ended before the requests. It is far from that: over 3,100 values were always still missing.
 On a crowded machine the slowest request took 4 s, of a patience of 90.
+
+## The new tests, repeated
+
+Of the Go tests written since a8e91248, 65 ran once and some of the shorter ones again, four at a time on four crowded cores. 101 runs passed. Two of `importing` waited for ports until they
+gave up or were ended: each held a block for its source and needed another for its target, and that run had only five blocks. That package holds up to five while it waits, and `./check` has 16.
+So nothing was changed. Give `$BLINDLOG_PORTS` more than five blocks for it.

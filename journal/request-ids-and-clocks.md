@@ -50,3 +50,9 @@ The rest costs only availability.
 - Under a leader that is over 11 minutes behind, every UUIDv7 is one from ahead. At 40,000 writes a second, half the room is gone after 20 minutes, and at 1,000 after 13 hours, if the error is that large. No leader is replaced for its clock.
 - After a leader and a client were both ahead, the true time one day reaches the span that they left. With bounded memory nothing tells a new id from a forgotten one there. The refusals can last twice as long as the clocks were wrong.
   If three wider gaps, from idle times or stray ids, are still open, the jump's gap is closed at once, and they last for the whole error.
+
+## Checks
+
+- `records/tests/records/ids.rs` has a test for each rule, and a seeded one in which all clocks jump. Eleven mutants were each seen caught.
+- 4,000 seeds with `--ids` passed under the strict oracle, from 1,000 on: half with `--seating moving`, and a quarter with liars. The simulator's clients have right clocks.
+- The cost in CPU was not measured again.

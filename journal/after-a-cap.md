@@ -48,6 +48,7 @@ Two rules had cured this, and had been taken back together with paced credit, th
 | Both, as they had been | 0 of 24 | 8.5 s; after 8 s in 1 run | 9.5 s |
 | And the other standby may never be late or slow | 2 of 40 | 10.5 s | |
 | And past refusals add nothing while credit is to spare | 0 of 20 | 9.1 s | |
+| As built | 0 of 24 | 8.7 s | |
 
 The two failures had a backlog until 8.7 s, and so much had been refused that the overload took over 1.4 s to end. It now ends 0.63 s after its backlog.
 The longer backlogs probably came from moments in which the other standby was late, so its smoothed round trip now decides.

@@ -76,3 +76,27 @@ While the leader's clock is right, no client can put the present among them.
 | Three ids from years ago can hold all the gaps. If a leader and a client are then far ahead together, every UUIDv7 is refused until that time. | **Open,** and stated. Other ids work. |
 | A leader whose clock is over 11 minutes behind forgets nothing, refuses UUIDv7s once half the room is used, and keeps the lead. That is new. | **Open,** and stated. |
 
+No scenario lasts the eleven minutes after which ids are forgotten, so we ran that once on real processes, at 0baeca22. Five clocks made 100 ids each, and all were sent again at each step.
+Meanwhile new ids kept coming, from four minutes behind to 23 hours ahead, and none was refused. In the end each of 19,802 keys had been written once.
+
+| ids sent again | right, 4 minutes behind, or from 1970 | 10 minutes or an hour ahead |
+|---|---|---|
+| After a failover, at 9:54 | The first answer | The first answer |
+| At 12:02, and after another failover, a restart of all nodes and a rebuild from shares | Refused as too old | The first answer |
+
+On that build the promise check's `ids-chaos` held (seed 29001), and so did `leader-and-two/1` with ids (seed 93: 15 faults, 34,282 requests, 16 answers gone).
+
+## The repair of flow control
+
+By reading, it cannot lose a write: both of its refusals mean that nothing was done, and what is secured does not rest on which standby is the backup.
+Its first form could have made a slow standby the backup for as long as the healthy one was overloaded, which that would have prolonged. The stand-in must now be prompt.
+A story with the load on one standby and a thin link on the other saved every write, but never came to a refusal, so it shows little.
+The unit test of `Overload` keeps its three cases and has two more.
+
+## Not run
+
+The whole promise check, and all but six of the campaign's rounds. There are 125 without shards and 143 with four. No leader with a wrong clock was tried on real processes.
+
+    ./promise-check -seed 29100 -parallel 10 -earlier path/to/blindlog-a8e91248
+    go -C verify run ./campaign -ids -seed 94 -parallel 8
+    go -C verify run ./campaign -ids -seed 95 -shards 4 -parallel 6

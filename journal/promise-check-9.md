@@ -89,13 +89,16 @@ On that build the promise check's `ids-chaos` held (seed 29001), and so did `lea
 ## The repair of flow control
 
 By reading, it cannot lose a write: both of its refusals mean that nothing was done, and what is secured does not rest on which standby is the backup.
-Its first form could have made a slow standby the backup for as long as the healthy one was overloaded, which that would have prolonged. The stand-in must now be prompt.
+Its first form could have made a slow standby the backup for as long as the healthy one was overloaded, which that would have prolonged. The stand-in must now answer within a heartbeat.
 A story with the load on one standby and a thin link on the other saved every write, but never came to a refusal, so it shows little.
-The unit test of `Overload` keeps its three cases and has two more.
+The unit test of `Overload` keeps its three cases and has more.
+On a build from just before it landed, `values-overload/0` and `zones/0` with `-spread` passed with ids (seed 96, 78,193 requests).
+
+All of the difference from 357269ab to 45978c3f in `crates/` and `verify/` was read. No test in it is looser.
 
 ## Not run
 
-The whole promise check, and all but six of the campaign's rounds. There are 125 without shards and 143 with four. No leader with a wrong clock was tried on real processes.
+The whole promise check, and all but eight of the campaign's rounds. There are 125 without shards and 143 with four. No leader with a wrong clock was tried on real processes.
 
     ./promise-check -seed 29100 -parallel 10 -earlier path/to/blindlog-a8e91248
     go -C verify run ./campaign -ids -seed 94 -parallel 8

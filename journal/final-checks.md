@@ -8,7 +8,7 @@ So did the campaign's `stuck-shard/0`, on its third run: 76,530 requests, 36 of 
 
 | test | cause | what was done |
 |---|---|---|
-| `TestABriefCapFailsNoPutOfAnImport` | With [paced credit](past-saturation.md), puts ran out of time at their keeper in five runs of twelve. We did not find the cause. Without it, two runs of twelve still failed beside other suites, so pacing is at most a part of it. | The design was taken back, with its two stories and three mutants. It had kept overloaded links at their rate, and is worth another try. |
+| `TestABriefCapFailsNoPutOfAnImport` | With [paced credit](past-saturation.md), puts ran out of time at their keeper in five runs of twelve. We did not find the cause [until later](after-a-cap.md). Without it, two runs of twelve still failed beside other suites, so pacing is at most a part of it. | The design was taken back, with its two stories and three mutants. It had kept overloaded links at their rate, and is worth another try. |
 | `TestKeepersWithSlowReadsKeepToTheirDiskBound` | A keeper held 274 MB of 250. By reading, [surplus spare files that wait](whole-files.md) did it. | Those changes were taken back. They were also suspects for a worse p99 on one disk. |
 | `TestAPythonWatchThatCannotGoOnEndsItsCall` | Refusing a negative start revision, as etcd 3.7 does, ended the whole call. | Taken back, with its assertion. |
 | `inspect_accounts_for_every_byte...` | A label can hold a number of over 64 bits, and `inspect` then panicked. | Fixed. |
@@ -16,9 +16,24 @@ So did the campaign's `stuck-shard/0`, on its third run: 76,530 requests, 36 of 
 
 A forgotten id is refused as too old, unless it looks new by the leader's clock. Without that exception one client with a fast clock could shut out all others, and the manual states the limit.
 The simulator's clocks drift by 30%, and its oracle knew no such limit. It now allows a second effect only if the id's whole time has passed, and the leader's clock shows it as new.
-**An independent reading found that looser than the promise.** It should count from the last application, and for the try that was executed. That is still to do.
+**An independent reading found that looser than the promise.** It should count from the last application, and for the try that was executed. [The system was then fixed](request-ids-and-clocks.md), and the oracle is strict again.
 
 The first two regressions got in because their authors ran only the tests that seemed near. A crowded machine cannot run the timed ones, so those ran first when no time was left to repair a design.
+
+## What CI found
+
+CI then refused 357269ab for three other tests. It keeps only the ends of its output, so two of the causes are the likeliest ones, not proven ones.
+
+| test | how often | cause |
+|---|---|---|
+| The secrecy audit | 1.6% of runs | The test. It planted a fragment that ended in 1, which one real fragment in 256 does. |
+| `TestAfterBothSitesAreLostEveryRequestIsAnsweredBeforeTheRefill` | About 2% | [The test](tests-that-failed-now-and-then.md). It never ran `declare-lost`. |
+| `TestRefusalsOnASlowLinkEndWithTheirCause` | 2 runs of 39 | [The system](after-a-cap.md). Two rules that it needs had been taken back together with paced credit. |
+
+To look for more, we ran that build's scenarios on 16 cores of a machine with a load average of 100 to 200. All 236 isolated ones passed, as did the ordinary ones and, twice, the other Go packages but `failover`.
+So a crowded machine did not bring these failures out, and one green run says little about a test that fails once in fifty. What found the causes was reading the test, and forcing or sampling the state that it feared.
+
+A revert of several commits needs the same care as a change. The one here took away two cures that had nothing to do with the failure.
 
 ## Mutants
 
@@ -31,7 +46,7 @@ All 527 of e469c044 were tried, and 517 were caught. Ten survived, mostly becaus
 | `inherit-relayed-scores`, `keep-beyond-the-room` | Their stories, made to reach the rule again |
 | `repair-before-all-else` | Its story. The rule had moved, so the mutant was rewritten. |
 
-Those added since were seen caught one by one, but for `large-delete-undated`. A mutant now names its test, and that is tried first. The run took 90 minutes with three workers on a crowded machine.
+Those added since were seen caught one by one. A mutant now names its test, and that is tried first. The run took 90 minutes with three workers on a crowded machine.
 
 ## Seeds and the model
 

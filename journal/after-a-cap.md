@@ -55,3 +55,11 @@ The longer backlogs probably came from moments in which the other standby was la
 
 **What is left,** seen in the simulator. If writes are small and steady, none queues once the standby is relieved. It is then the backup again after 3.5 s, until its next overload.
 And the relief waits until the other standby has caught up, through the same full link. Fully overloaded, a link that carries 120 writes a second now saves 118, where it saved 83.
+
+## The last runs
+
+With ten or more clusters on the six cores, the first test passed 24 of 24. **The second failed 1 of 20:** its backlog lasted until 8.8 s, and the overload past 10 s. We did not trace why.
+
+All 34 tests of `overload.toml` passed once, before the last two changes in the table. After those, on cores that were far more crowded, two of them failed.
+`TestAnOverloadOfTheSlowestDisksSavesMostOfWhatItCould` saved 66% and 63% where 70 are demanded, and `TestAnOverloadedSlowLinkStillSavesWrites` lost its links and saved nothing.
+Both took twice their usual time. The earlier build was not run under that load, so a regression is not ruled out.

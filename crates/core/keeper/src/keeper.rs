@@ -31,7 +31,7 @@ use crate::liars::Liars;
 use crate::log::Log;
 use crate::lost_acceptors::{Declaration, LostAcceptors};
 use crate::members::Members;
-use crate::messages::{Heartbeat, Lead, Message, RequestId};
+use crate::messages::{Heartbeat, Lead, Message, Refusal, RequestId};
 use crate::outbox::{Outbox, Output};
 use crate::peers::Peers;
 use crate::pending::{Reads, Refusals, Writes};
@@ -98,6 +98,8 @@ pub enum Input {
     /// Never to campaign again, and to transfer leadership as soon as another keeper is fit. Clients are
     /// still served. See [`Keeper::may_leave`].
     Retire,
+    /// Refuses the writes that wait for credit, since this keeper is about to stop.
+    RefuseQueuedWrites,
 }
 
 impl Keeper {
@@ -247,6 +249,7 @@ impl Keeper {
             }
             Input::TransferLeadership(to) => self.transfer_leadership(to, now),
             Input::Retire => self.retired = true,
+            Input::RefuseQueuedWrites => self.writes.refuse_unsent(Refusal::Busy, &mut self.out),
         }
     }
 
@@ -545,7 +548,7 @@ impl Keeper {
         }
         let is_outage = unserved_for > settings.patience();
         if is_outage {
-            self.writes.refuse_unsent(out);
+            self.writes.refuse_unsent(Refusal::NoLeader, out);
         }
         if is_outage && serving.is_none() {
             self.writes.give_up_on_sent(out);

@@ -12,7 +12,7 @@ use tonic::Status;
 use crate::errors;
 
 /// All count from the request to stop, so that however long it took to hand over the lead, and
-/// whatever clients do, the process has ended within five seconds. A write that has begun
+/// whatever clients do, the process has ended within five seconds. A write that has been sent
 /// may wait a quarter of `request_timeout` at the leader, and is given as long again to commit.
 const WAITS_END: Duration = Duration::from_millis(1000);
 const CALLS_END: Duration = Duration::from_millis(3500);
@@ -55,20 +55,29 @@ impl Closing {
                 let late = late.get_or_insert_with(|| Box::pin(self.until(Stage::Late)));
                 late.as_mut().poll(context).map(|()| Err(errors::not_begun()))
             }
+            Poll::Ready(Err(error)) if errors::is_busy(&error) && self.is_late() => {
+                Poll::Ready(Err(errors::not_begun()))
+            }
             polled => polled,
         })
         .await
     }
 
-    /// Begins, and returns when the process must end.
-    pub async fn run(&self, asked_at: Instant) {
+    /// Begins, and returns when the process must end. Writes also wait in the keepers' queues, from
+    /// where only `refuse_queued` can bring them back.
+    pub async fn run(&self, asked_at: Instant, refuse_queued: impl FnOnce()) {
         self.0.send_replace(Stage::Begun);
         sleep_until(asked_at + WAITS_END).await;
         self.0.send_replace(Stage::Late);
+        refuse_queued();
         sleep_until(asked_at + CALLS_END).await;
         tracing::warn!("cutting off the connections that are still in use");
         self.0.send_replace(Stage::Over);
         sleep_until(asked_at + CONNECTIONS_END).await;
+    }
+
+    fn is_late(&self) -> bool {
+        *self.0.borrow() >= Stage::Late
     }
 
     async fn until(&self, stage: Stage) {
@@ -94,7 +103,19 @@ mod tests {
             closing.until_over().await;
             turned_away_at.elapsed()
         };
-        let ((), time_left) = tokio::join!(closing.run(Instant::now()), time_left);
+        let ((), time_left) = tokio::join!(closing.run(Instant::now(), || ()), time_left);
         assert!(time_left >= Tuning::default().request_timeout / 2, "{time_left:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_write_that_the_keeper_gives_back_is_sent_elsewhere() {
+        let (closing, queue) = (Closing::default(), tokio::sync::Notify::new());
+        let write = pin!(async {
+            queue.notified().await;
+            Err::<(), _>(errors::busy())
+        });
+        let stop = closing.run(Instant::now(), || queue.notify_one());
+        let ((), outcome) = tokio::join!(stop, closing.unless_late(write, || true));
+        assert_eq!(outcome.unwrap_err().message(), errors::not_begun().message());
     }
 }

@@ -151,7 +151,7 @@ pub async fn serve(
     };
     tokio::select! {
         () = all_answered => {}
-        () = api.closing.run(asked_at) => {}
+        () = api.closing.run(asked_at, || api.host.refuse_queued_writes()) => {}
     }
     scribe.stop().await;
     Ok(())

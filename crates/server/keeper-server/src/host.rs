@@ -10,7 +10,7 @@ use anyhow::{Context, anyhow};
 use bytes::Bytes;
 use config::{Cluster, Role};
 use futures_util::future::select_ok;
-use keeper::{Refusal, State, Status, Trouble};
+use keeper::{Input, Refusal, State, Status, Trouble};
 use net::{Identity, Topic};
 use parking_lot::{Mutex, RwLock};
 use paxos::ShardId;
@@ -370,6 +370,11 @@ impl Host {
         let each = self.shards().into_values().map(|keeper| async move { keeper.retire().await });
         JoinSet::from_iter(each).join_all().await;
         self.0.forwarder.let_callers_leave().await;
+    }
+
+    /// Refuses the writes that no leader has been sent yet, while that still means "not done".
+    pub fn refuse_queued_writes(&self) {
+        self.shards().values().for_each(|it| it.deliver(Input::RefuseQueuedWrites));
     }
 
     /// After [`Host::retire`], returns once no other keeper waits for the outcome of a write that it

@@ -263,8 +263,8 @@ impl Writes {
         self.unsent.oldest().into_iter().chain(sent).map(|it| it.deadline).min()
     }
 
-    pub fn refuse_unsent(&mut self, out: &mut Outbox) {
-        self.refuse_unsent_due(Duration::MAX, Refusal::NoLeader, out);
+    pub fn refuse_unsent(&mut self, refusal: Refusal, out: &mut Outbox) {
+        self.refuse_unsent_due(Duration::MAX, refusal, out);
     }
 
     /// Refuses the other unsent ones.

@@ -17,3 +17,20 @@
 
 In about four runs of ten, up to 63 of the puts got `too many requests`, about a second after the signal. That also happened before this fix.
 Turning the stopping keeper's own refusals into the error above changed nothing, and was undone. The stop was [not the cause](an-import-that-began-too-fast.md).
+
+## It came back with the one queue
+
+Writes now wait for credit in [the keeper's queue](../one-budget.md), and there they counted as begun. One could wait 1.25 s there and as long at the leader, which is all that a stop leaves.
+If its wait ran out first, and the rest of the import had already been sent elsewhere, it no longer looked like an import and got `too many requests`. Both causes are from reading and from the logs' times.
+`TestStoppingAStandbyFailsNoPutOfAnImport` showed the first once in `./check`, and the second in 5 runs of 128 on a busy machine.
+
+A second after the signal the keeper now refuses all that it has not sent, and from then on every `too many requests` becomes the error that sends a client elsewhere.
+
+| failed runs | before | after |
+|---|--:|--:|
+| That test, unchanged | 5 of 128 | 0 of 96 |
+| With the links cut to a fifth during the stop | 7 of 16 | 1 of 16 |
+
+The one that is left ended with its connection. A write that has been sent can still need longer than the stop may last.
+An independent reading found that no write which may have been applied can get the new answer. The refusal comes once, so a write that is queued later can still be cut off.
+Lease calls, and writes that a keeper of another shard forwarded, get `too many requests` instead.

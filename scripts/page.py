@@ -7,7 +7,7 @@ from runs import LIMIT_MS, Row, Run
 
 ETCD_VERSION = "v3.7.5"
 SECONDS = 3
-HOLD_SECONDS = 180
+HOLD_SECONDS = 600
 RECORDS = 200_000
 PEAK_RECORDS = 700_000
 # A workload, thousands of records a second, and a title. Those that make the store grow come last.
@@ -102,6 +102,7 @@ def text(runs: list[Run]) -> str:
     machines = [run.notes for run in runs if run.part == "machine"]
     commit, cores = machines[0][:2]
     floor_us, new_mb, over_mb = ([float(notes[at]) for notes in machines] for at in [2, 3, 4])
+    new_wait, over_wait = ([float(run.notes[at]) for run in runs if run.part == "floor"] for at in [0, 1])
     peak, memory = rows_of(runs, "peak", "hold") + rows_of(runs, "peak", "peak"), rows_of(runs, "memory", "zipf")
     mixed = [row for run in runs if run.part == "peak" for row in run.rows]
 
@@ -145,6 +146,7 @@ Zipf overwrites of {RECORDS:,} records, at rising rates until one is plainly too
 |---|---|---|
 | The delays | 20 ms to a standby and six acceptors | No quicker write |
 | The disk, with ten threads that sync each write, for a second | {span(new_mb)} MB/s to new files, and {span(over_mb)} over old ones | {thousands_at(new_mb)} thousand new records a second on ten nodes. Cleaning adds reads and writes. |
+| The disk, written as seven acceptors write it at the peak, over as many blocks | p99 {span(new_wait)} ms into new blocks, and {span(over_wait)} over old ones | Each write waits for that too. |
 | The CPU | {span(floor_us)} µs a record for AES, TCP and files | The rest of the CPU columns is the program's own. |
 | One core | | In memory, the busiest stage that works in order was at most {max(row.busy_percent for row in memory):g}% busy. |
 

@@ -1,6 +1,7 @@
 # The targets for a hospital, and for upgrades
 
 Times are from a quiet 32-core VM: ten nodes with the `larkspur` delays, records of 8 KiB, and everything in memory. S3 and real disks were not timed, nor anything over 3 GB.
+Backups, restores and imports were [timed again later](the-disk-alone.md#backups-and-imports): a restore then took 372 to 396 MB/s, and history met its aim.
 
 ## Backups, encrypted disks, erasure and the audit trail
 

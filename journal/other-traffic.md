@@ -1,5 +1,7 @@
 # Traffic other than the peak
 
+Over 700,000 records these VMs' [disk is the first limit](the-disk-alone.md). The runs here have 200,000.
+
 ## The problem
 
 Two landings had changed the write path, and only overwrites had been timed. The aim was that seven other loads hold too: p99 within 50 ms at 40,000 records a second,

@@ -1,5 +1,7 @@
 # The targets for speed, measured at d5ae0616
 
+[Later runs](the-disk-alone.md) found the cause on the disk, and replace these figures.
+
 [The page](../docs/performance.md) had grown to 150 lines about three old builds. Now `scripts/performance` measures one build and etcd, prints a short row for each load, and makes the page from those rows.
 `--servers` runs another build under the same generator, which is how a8e91248 was measured here.
 

@@ -111,7 +111,8 @@ pub struct Standing {
     is_pass_at_leisure: bool,
     pub(crate) owed_bytes: u64,
     pub(crate) wanted_below: Slot,
-    pub(crate) is_in_mid_chunk: bool,
+    /// The chunks below this slot are finished.
+    pub(crate) cursor: Slot,
 }
 
 /// A run's batches and their replies, before they are encoded.
@@ -226,7 +227,7 @@ impl Executor {
                 && pacer.squeeze_progress().is_none(),
             owed_bytes: pacer.owed_bytes(),
             wanted_below: pacer.wanted_below(),
-            is_in_mid_chunk: self.rewriter.is_busy(),
+            cursor: pacer.cursor(),
         }
     }
 

@@ -150,7 +150,8 @@ impl Scanner {
     }
 
     fn next_judging(&mut self) -> Option<Task> {
-        let first = self.unjudged.pop_front_if(|_| self.judging.len() < JUDGING_JOBS_MAX)?;
+        let jobs = self.judging.values().filter(|it| it.is_none()).count();
+        let first = self.unjudged.pop_front_if(|_| jobs < JUDGING_JOBS_MAX)?;
         self.judging.insert(first.slots.start, None);
         let (mut rows, mut chunks) = (first.rows.len(), vec![first]);
         while let Some(next) = self.unjudged.pop_front_if(|_| rows < JUDGED_ROWS) {

@@ -27,10 +27,6 @@ const CHANGES_PER_PART: usize = 1024;
 const ROWS_PER_CHANGE: usize = 8;
 const HEADER_BYTES_AT_ONCE: usize = 1 << 20;
 
-/// It keeps a snapshot until the folder has grown by this part of the live bytes. At the peak's
-/// rate, clients write one record for every 25 to 60 that it scans.
-const GROWTH_DIVISOR: u64 = 16;
-
 /// It moves on only while it has taken at most so many steps for each that has scanned, and a few
 /// more. So it ends however fast writers are.
 const STEPS_PER_SCAN_MAX: i64 = 4;
@@ -147,7 +143,8 @@ impl Census {
         let ample_bytes = shared.space.lock().ample_bytes;
         let room_bytes = shared.bytes_to_bound().min(ample_bytes);
         let grown_bytes = shared.entries.bytes_on_disk().saturating_sub(self.held_bytes);
-        grown_bytes >= room_bytes.min((totals.live_bytes + totals.value_bytes) / GROWTH_DIVISOR)
+        let live_bytes = totals.live_bytes + totals.value_bytes;
+        grown_bytes >= room_bytes.min(live_bytes / shared.options.census_growth_divisor)
     }
 
     fn scan(&mut self) -> Result<()> {

@@ -276,20 +276,17 @@ impl Snapshot {
         self.rows(keys, Wait::ForDisk).collect()
     }
 
-    /// The same for a pass, which comes to each key once.
-    pub(crate) fn get_once(&self, keys: &[&[u8]]) -> Result<Vec<Option<Row>>> {
-        let (unsaved, rest) = self.split_unsaved(keys);
-        self.join_saved(unsaved, self.state.checkpoint.get_once(&rest)).collect()
-    }
-
     /// [`Self::row`] for each key.
     pub(crate) fn rows<'a>(
         &'a self,
         keys: &[&[u8]],
         wait: Wait,
     ) -> impl Iterator<Item = Result<Option<Row>>> + use<'a> {
-        let (unsaved, rest) = self.split_unsaved(keys);
-        self.join_saved(unsaved, self.state.checkpoint.get_all(&rest, wait))
+        let unsaved: Vec<_> = keys.iter().map(|key| self.unsaved(key)).collect();
+        let rest = keys.iter().zip(&unsaved).filter(|(_, row)| row.is_none()).map(|(key, _)| *key);
+        let mut saved = self.state.checkpoint.get_all(&rest.collect::<Vec<_>>(), wait).into_iter();
+        let mut next_saved = move || self.shared.watch(saved.next().expect("one for each key"));
+        unsaved.into_iter().map(move |row| row.map_or_else(&mut next_saved, Ok))
     }
 
     /// Whether the row that `slot` wrote to `key`, which was alive at `judged_at`, still is.
@@ -325,24 +322,6 @@ impl Snapshot {
     /// `places` must all be applied.
     pub(crate) fn bodies_at(&self, places: &[Place], wait: Wait) -> Result<Vec<Bytes>> {
         self.shared.watch(self.shared.bodies().read(places, wait))
-    }
-
-    /// What memory has for each key, and the keys for which it has nothing.
-    fn split_unsaved<'a>(&self, keys: &[&'a [u8]]) -> (Vec<Option<Option<Row>>>, Vec<&'a [u8]>) {
-        let unsaved: Vec<_> = keys.iter().map(|key| self.unsaved(key)).collect();
-        let rest = keys.iter().zip(&unsaved).filter(|(_, row)| row.is_none()).map(|(key, _)| *key);
-        let rest = rest.collect();
-        (unsaved, rest)
-    }
-
-    fn join_saved(
-        &self,
-        unsaved: Vec<Option<Option<Row>>>,
-        saved: Vec<Result<Option<Row>>>,
-    ) -> impl Iterator<Item = Result<Option<Row>>> {
-        let mut saved = saved.into_iter();
-        let mut next_saved = move || self.shared.watch(saved.next().expect("one for each key"));
-        unsaved.into_iter().map(move |row| row.map_or_else(&mut next_saved, Ok))
     }
 
     fn unsaved(&self, key: &[u8]) -> Option<Option<Row>> {

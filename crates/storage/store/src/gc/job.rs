@@ -91,7 +91,7 @@ fn read(pin: &Snapshot, slots: Range<Slot>, bytes_max: usize) -> Result<Vec<Chun
 /// `committed` was taken after the entries were read, so it shows every one of them.
 fn judge(committed: &Snapshot, mut chunks: Vec<Chunk>) -> Result<Vec<Chunk>> {
     let keys = chunks.iter().flat_map(|chunk| &chunk.rows).map(|old| &old.key[..]);
-    let present = committed.get_once(&Vec::from_iter(keys))?;
+    let present = committed.get_all(&Vec::from_iter(keys))?;
     // Such a row would pass for the one that replaced the write, and both would be trimmed.
     let mut pairs = chunks.iter().flat_map(|chunk| &chunk.rows).zip(&present);
     if pairs.any(|(old, row)| row.as_ref().is_some_and(|row| row.is_before(old.slot))) {

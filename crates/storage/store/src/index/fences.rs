@@ -79,11 +79,6 @@ impl Fences {
         later.iter().map(|fence| (self.kept(fence), fence.size.into()))
     }
 
-    /// Whether the block at `position` may end at `key` or after it.
-    pub fn may_reach(&self, position: usize, key: &[u8]) -> bool {
-        key[..key.len().min(KEPT_BYTES)] <= *self.kept(&self.fences[position])
-    }
-
     pub fn blocks_from(&self, position: usize) -> impl Iterator<Item = BlockHandle> {
         self.fences[position..].iter().map(Fence::handle)
     }

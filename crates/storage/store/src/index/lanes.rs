@@ -44,7 +44,7 @@ pub fn map_without_waiting<T: Send + Sync>(
     found
 }
 
-pub fn map<K: Copy + Sync, T: Send + Sync>(keys: &[K], find: impl Fn(K) -> T + Sync) -> Vec<T> {
+pub fn map<T: Send + Sync>(keys: &[&[u8]], find: impl Fn(&[u8]) -> T + Sync) -> Vec<T> {
     let (mut found, mut slow) = (Vec::with_capacity(keys.len()), 0);
     while let rest @ [key, ..] = &keys[found.len()..] {
         if slow >= SLOW_LOOKUPS_MIN && slow * LOOKUPS_PER_SLOW_MAX >= found.len() {
@@ -52,7 +52,7 @@ pub fn map<K: Copy + Sync, T: Send + Sync>(keys: &[K], find: impl Fn(K) -> T + S
             found.extend(map_in_lanes(rest, lanes.min(LANES_MAX), &find));
         } else {
             let start = Instant::now();
-            found.push(find(*key));
+            found.push(find(key));
             slow += usize::from(start.elapsed() >= SLOW_LOOKUP);
         }
     }

@@ -75,11 +75,6 @@ pub trait Checkpoint: Send + Sync {
         keys.iter().map(|key| self.get(key, wait)).collect()
     }
 
-    /// The same for a pass. It caches only the blocks that the next of its ascending `keys` needs.
-    fn get_once(&self, keys: &[&[u8]]) -> Vec<Result<Option<Row>>> {
-        self.get_all(keys, Wait::ForDisk)
-    }
-
     /// Newest first.
     fn layers(&self, range: KeyRange<'_>, wait: Wait) -> Vec<Layer<'_>>;
 

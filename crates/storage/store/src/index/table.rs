@@ -161,22 +161,14 @@ impl TableReader {
     }
 
     /// `hash` is the filter's hash of `key`. A table has at most one version of a key.
-    /// A block that ends below `next`, the key that will be wanted next, is not cached.
-    pub fn get(
-        &self,
-        (key, next): (&[u8], &[u8]),
-        hash: u64,
-        wait: Wait,
-    ) -> Result<Option<InternalValue>> {
+    pub fn get(&self, key: &[u8], hash: u64, wait: Wait) -> Result<Option<InternalValue>> {
         if let Some(filter) = &self.filter
             && !filter.maybe_contains_hash(hash)?
         {
             return Ok(None);
         }
-        let position = self.seek(key, wait)?;
-        let Some(handle) = self.fences.blocks_from(position).next() else { return Ok(None) };
-        let should_cache = self.fences.may_reach(position, next);
-        Ok(self.block(handle, wait, should_cache)?.point_read(key, SeqNo::MAX))
+        let Some(handle) = self.blocks_from(key, wait)?.next() else { return Ok(None) };
+        Ok(self.block(handle, wait, true)?.point_read(key, SeqNo::MAX))
     }
 
     /// The items from `from` up to but not including `to`.
@@ -216,16 +208,12 @@ impl TableReader {
         key: &[u8],
         wait: Wait,
     ) -> Result<impl Iterator<Item = BlockHandle> + use<'a>> {
-        Ok(self.fences.blocks_from(self.seek(key, wait)?))
-    }
-
-    fn seek(&self, key: &[u8], wait: Wait) -> Result<usize> {
         let ends_below = |handle| {
             let block = self.block(handle, wait, true)?;
             let last = block.iter().next_back().ok_or(Error::damaged("a block is empty"))?;
             Ok(last.compare_key(key, block.as_slice()).is_lt())
         };
-        self.fences.seek(key, ends_below)
+        Ok(self.fences.blocks_from(self.fences.seek(key, ends_below)?))
     }
 
     fn block(&self, handle: BlockHandle, wait: Wait, should_cache: bool) -> Result<DataBlock> {

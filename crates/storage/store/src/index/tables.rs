@@ -120,14 +120,6 @@ impl Checkpoint for Tables {
         }
     }
 
-    fn get_once(&self, keys: &[&[u8]]) -> Vec<Result<Option<Row>>> {
-        let encoded = Vec::from_iter(keys.iter().chain(keys.last()).map(|key| encode_key(key)));
-        let pairs = Vec::from_iter(encoded.iter().map(Vec::as_slice).tuple_windows());
-        lanes::map(&pairs, |pair| {
-            find_before(&self.runs, pair, Wait::ForDisk)?.map_or(Ok(None), |item| decode_row(&item))
-        })
-    }
-
     fn layers(&self, range: KeyRange<'_>, wait: Wait) -> Vec<Layer<'_>> {
         let (from, to) = encode_range(range);
         self.runs.iter().map(|run| layer(run, from.clone(), to.clone(), wait)).collect()
@@ -168,20 +160,11 @@ fn unreadable(_: postcard::Error) -> Error {
 }
 
 pub fn find(runs: &[Run], key: &[u8], wait: Wait) -> Result<Option<InternalValue>> {
-    find_before(runs, (key, key), wait)
-}
-
-/// See [`TableReader::get`].
-fn find_before(
-    runs: &[Run],
-    (key, next): (&[u8], &[u8]),
-    wait: Wait,
-) -> Result<Option<InternalValue>> {
     let hash = Bloom::get_hash(key);
     for run in runs {
         if let Some(table) = tables_from(run, key).first()
             && table.first_key() <= key
-            && let Some(item) = table.get((key, next), hash, wait)?
+            && let Some(item) = table.get(key, hash, wait)?
         {
             return Ok(Some(item));
         }

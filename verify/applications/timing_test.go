@@ -3,8 +3,16 @@
 package applications
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"flag"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"sync"
 	"testing"
 	"time"
 
@@ -37,6 +45,44 @@ func timed(t *testing.T, other *clientv3.Client, what string, work func()) {
 	t.Logf("%-28s %5d ms; other's slowest put %4d ms", what, took.Milliseconds(), (<-slowest).Milliseconds())
 }
 
+// bareSlot times what no design could spare a slot of that size: TLS to two keepers and, a third each, to
+// seven acceptors, and a synced write at all ten. It lacks the delays.
+func bareSlot(t *testing.T, size int) time.Duration {
+	folder, slot := t.TempDir(), bytes.Repeat([]byte{1}, size)
+	store := func(from io.Reader) {
+		file, err := os.CreateTemp(folder, "")
+		if err == nil {
+			_, err = io.Copy(file, from)
+			err = errors.Join(err, file.Sync(), file.Close())
+		}
+		if err != nil {
+			t.Error(err)
+		}
+	}
+	nodes := httptest.NewTLSServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { store(r.Body) }))
+	defer nodes.Close()
+	nodes.Client().Transport.(*http.Transport).MaxIdleConnsPerHost = 9
+	replicate := func(slot []byte) time.Duration {
+		var all sync.WaitGroup
+		began := time.Now()
+		for _, part := range []int{1, 1, 3, 3, 3, 3, 3, 3, 3} {
+			all.Go(func() {
+				answer, err := nodes.Client().Post(nodes.URL, "", bytes.NewReader(slot[:len(slot)/part]))
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				answer.Body.Close()
+			})
+		}
+		store(bytes.NewReader(slot))
+		all.Wait()
+		return time.Since(began)
+	}
+	replicate(slot[:3]) // Opens the connections.
+	return replicate(slot)
+}
+
 func TestTimingOfBundlesAndDeletes(t *testing.T) {
 	if !*timing {
 		t.Skip("needs -timing")
@@ -46,12 +92,12 @@ func TestTimingOfBundlesAndDeletes(t *testing.T) {
 	do(t, other, clientv3.OpPut("other", ""))
 	time := func(what string, op clientv3.Op) { timed(t, other, what, func() { do(t, client, op) }) }
 	for round := range 3 {
-		time("300 of 1,500 bytes", bundle(10+round, 0, 300, 1500))
-		time("3,000 of 1,500 bytes", bundle(20+round, 0, 3000, 1500))
-		time("10,000 of 800 bytes", bundle(30+round, 0, 10_000, 800))
-		time("10,000 in 32 MiB", bundle(40+round, 0, 10_000, fullValue))
+		for kind, it := range []struct{ count, size int }{{1, 1500}, {300, 1500}, {3000, 1500}, {10_000, 800}, {10_000, fullValue}} {
+			bare := bareSlot(t, it.count*it.size).Milliseconds()
+			time(fmt.Sprintf("%d of %d (bare: %d ms)", it.count, it.size, bare), bundle(10*(kind+1)+round, 0, it.count, it.size))
+		}
 	}
-	time("delete of 10,000", clientv3.OpDelete("patient/40/", clientv3.WithPrefix()))
+	time("delete of 10,000", clientv3.OpDelete("patient/50/", clientv3.WithPrefix()))
 	for part := range 120 {
 		do(t, client, bundle(1+part/100, part*10_000, 10_000, 10))
 	}

@@ -116,7 +116,7 @@ pub struct Node {
     pub monitor: Option<String>,
     /// Where it listens, if its machine does not have the address that is dialled, as behind NAT.
     #[serde(default, deserialize_with = "units::some_address")]
-    listen: Option<String>,
+    pub(crate) listen: Option<String>,
     #[serde(default, deserialize_with = "units::some_address")]
     pub(crate) client_listen: Option<String>,
     /// Every acceptor has one, for all its shards, and no keeper.

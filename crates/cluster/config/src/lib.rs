@@ -18,6 +18,7 @@ mod partition;
 mod placement;
 mod plan;
 mod protocol;
+mod restarts;
 mod revocations;
 mod rules;
 mod shard;

@@ -40,8 +40,8 @@ enum Command {
     Serve(serve::Args),
     /// Show how each node is, and how many more failures the cluster can take
     Status(status::Args),
-    /// Have the cluster check and commit an edited cluster.toml. Most tuning, and where a node listens,
-    /// change only when that node restarts
+    /// Have the cluster check and commit an edited cluster.toml. It names any nodes that must restart
+    /// for a change
     Apply(apply::Args),
     /// Bring a copy of cluster.toml up to the committed version
     Fetch(fetch::Args),

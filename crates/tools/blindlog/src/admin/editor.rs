@@ -36,6 +36,8 @@ pub struct Editor {
     committed: Configuration,
     patience: Duration,
     consent: Consent,
+    /// Whether it has committed an edit that waits for a restart.
+    awaits_restarts: bool,
     _lock: File,
 }
 
@@ -69,7 +71,7 @@ impl Editor {
                 "An interrupted command had committed version {current}; it is now saved."
             ));
         }
-        Ok(Self { file, committed, patience, consent, _lock })
+        Ok(Self { file, committed, patience, consent, awaits_restarts: false, _lock })
     }
 
     pub fn cluster(&self) -> &Cluster {
@@ -91,6 +93,20 @@ impl Editor {
                 "This has nothing to commit, so it does NOT apply the edits in {:?}. They do \
                  nothing until you run `blindlog apply`.",
                 self.file.path()
+            )
+        })
+    }
+
+    /// Names the edits in the file that would not take effect with the commit.
+    pub fn notice_of_restarts(&self) -> Option<String> {
+        let committed = self.committed.cluster(self.file.path());
+        let change = Change { old: &committed, new: &self.file };
+        let line = |(setting, nodes): (_, Vec<_>)| format!("\n  {setting}: {}", nodes.join(", "));
+        let lines = String::from_iter(change.restarts().into_iter().map(line));
+        (!lines.is_empty()).then(|| {
+            format!(
+                "These settings are read only at a start. Give each of these nodes its new \
+                 cluster.toml, and restart them one at a time:{lines}"
             )
         })
     }
@@ -146,6 +162,7 @@ impl Editor {
         );
         let text = draft.document.to_string();
         let former_key = self.committed.cluster(path).site_key_check;
+        let restarts = self.notice_of_restarts();
         self.committed = match announce_wait(admin::propose(&self.file, &text, self.patience)).await
         {
             Err(unknown @ admin::Error::Unknown(_)) => {
@@ -160,6 +177,8 @@ impl Editor {
             say("This version changes the site key. Destroy no key, whatever was said before, \
                  until `blindlog site-key wait` or `blindlog site-key cancel` says which may go.");
         }
+        self.awaits_restarts |= restarts.is_some();
+        restarts.into_iter().for_each(say);
         self.file = save(path, &self.committed)?;
         Ok(())
     }
@@ -167,7 +186,8 @@ impl Editor {
     /// Returns once every shard's log has the latest version, and so no keeper serves by an earlier.
     pub async fn await_shards(&self) -> Result<()> {
         self.census().await?;
-        say(format!("Version {} is in force in every shard.", self.committed.version));
+        let exception = if self.awaits_restarts { ", except for those settings" } else { "" };
+        say(format!("Version {} is in force in every shard{exception}.", self.committed.version));
         Ok(())
     }
 

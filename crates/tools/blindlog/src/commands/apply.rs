@@ -39,6 +39,7 @@ pub async fn run(args: Args) -> Result<()> {
     if args.dry_run {
         editor.rehearse().await?;
         dangers.iter().for_each(|danger| say(format!("Needs a confirmation: {danger}")));
+        editor.notice_of_restarts().into_iter().for_each(say);
         say("This was a dry run, so nothing was changed.");
         return Ok(());
     }

@@ -77,7 +77,12 @@ fn history_is_shown_and_only_a_confirmed_change_shortens_it() {
     site.run("apply --yes").unwrap();
     eventually("the sweep", || oldest() == Some(4));
     edit("\"1s\"", "\"6months\"");
-    site.run("apply").unwrap();
+    assert!(site.run("apply").unwrap().contains("is in force in every shard."));
+    edit("\"6months\"", "\"6months\"\ncache_bytes = \"2GiB\"");
+    let restarts = "\n  cache_bytes: keeper-a1, keeper-a2, keeper-b1\n";
+    assert!(site.run("apply --dry-run").unwrap().contains(restarts));
+    let shown = site.run("apply").unwrap();
+    assert!(shown.contains(restarts) && shown.contains("except for those settings"), "{shown}");
     edit("\"ssms\"", "\"shamir\"");
     assert!(site.run("apply --dry-run").is_err());
 }

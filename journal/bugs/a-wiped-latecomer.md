@@ -35,3 +35,11 @@ The model finds the loss with `--wipes 2 --without named-voters`, [among other r
 **Changed tests.** In the scripts `ballots_are_never_shared` and `first_life_ends_before_its_first_commit`, slots 0 and 1 now commit one round apart.
 
 **Cost.** Four bytes or so in each `Accepted`. A write that needs an acceptor's first vote takes one more round.
+
+## The cost, as the model sees it
+
+A long search that had passed before the first fix, `--restores 1 --terms 1 --repairs 1 --restarts 1 --lone-terms 1`, was not run again until release 0.2.
+It then broke "with keepers' copies and an honest quorum, recovery never waits". We first suspected the new ways of securing, but a8e91248 breaks it too, and does not without the rule in `never_filled_max`.
+
+So it is the cost that is stated above. With seven acceptors it takes three faults at once, two crashes and a wipe, beside two acceptors that never had a share. We kept the rule, since the other choice can lose writes.
+The property is unchanged, and every other one holds in that search. `a_lost_disk_beside_a_restart_can_only_make_recovery_wait` and the script `never_filled_wait_beside_two_crashes_and_a_wipe` pin the wait.

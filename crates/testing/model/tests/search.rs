@@ -57,6 +57,19 @@ fn four_acceptors_and_any_lost_disk() {
     assert_holds(ONE_LOST_DISK);
 }
 
+/// A wiped disk, and a restarted one that never had a share, look like two wiped disks. If a third
+/// acceptor is down as well, recovery waits for it. See `journal/bugs/a-wiped-latecomer.md`.
+#[test]
+fn a_lost_disk_beside_a_restart_can_only_make_recovery_wait() {
+    let size = Size { terms: 1, restarts: 1, ..ONE_LOST_DISK };
+    let search = |is_the_wait| {
+        let check = Check::new(size, None).unwrap();
+        check.only(|name| (name == properties::COPIES) == is_the_wait).checker().spawn_dfs().join()
+    };
+    search(true).assert_any_discovery(properties::COPIES);
+    search(false).assert_properties();
+}
+
 #[test]
 fn four_acceptors_and_a_liar_over_three_terms() {
     assert_holds_with(Size { terms: 3, ..ONE_LIAR }, LONG_SEARCH_THREADS);

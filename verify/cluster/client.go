@@ -42,7 +42,7 @@ func (c *Cluster) TLS(holder string) (*tls.Config, error) {
 // a keeper is questioned in the first moments after a restart, when it knows least.
 func Connect(identity *tls.Config, endpoints ...string) (*clientv3.Client, error) {
 	const redial = 50 * time.Millisecond
-	return clientv3.New(clientv3.Config{
+	client, err := clientv3.New(clientv3.Config{
 		Endpoints: endpoints,
 		TLS:       identity,
 		Logger:    zap.NewNop(),
@@ -51,4 +51,17 @@ func Connect(identity *tls.Config, endpoints ...string) (*clientv3.Client, error
 			MinConnectTimeout: 20 * time.Second,
 		})},
 	})
+	if err == nil {
+		client.Watcher = unawaitedWatcher{client.Watcher}
+	}
+	return client, err
+}
+
+// unawaitedWatcher closes in the background. The stock one can wait for ever if its call ended just
+// after a watch was refused: see journal/tests-that-failed-now-and-then.md.
+type unawaitedWatcher struct{ clientv3.Watcher }
+
+func (w unawaitedWatcher) Close() error {
+	go w.Watcher.Close()
+	return nil
 }

@@ -108,3 +108,14 @@ On a crowded machine the slowest request took 4 s, of a patience of 90.
 Of the Go tests written since a8e91248, 65 ran once and some of the shorter ones again, four at a time on four crowded cores. 101 runs passed. Two of `importing` waited for ports until they
 gave up or were ended: each held a block for its source and needed another for its target, and that run had only five blocks. That package holds up to five while it waits, and `./check` has 16.
 So nothing was changed. Give `$BLINDLOG_PORTS` more than five blocks for it.
+
+## A client that never closed
+
+At a load average of 500, `TestLostRightsAreLostAtEveryKeeper` passed all its assertions, and then hung in `Close` of etcd's Go client (3.6.17).
+That client forgets a refused watch at once, while the watch's goroutine has yet to report its end. If the call ends first, nobody takes that report, and `Close` waits for it.
+Against etcd 3.4.23 itself, with eight goroutines whose watches were refused, 10 clients of 128 hung in `Close`. So the tests' clients now close their watchers in the background.
+
+## A seal with nothing to forge
+
+In the same run `TestTheTrailOutlivesEveryKeeperAndShowsWhatACrashMayHaveDropped` failed, because a forged seal passed. The test set the first shard's link to zeros.
+By reading, only a seal with no page in that shard passes so, and its real link is zeros. Keepers send their pages to the shards in turn, so that can happen early on. The test now forges the first link that there is.

@@ -180,7 +180,10 @@ func TestTheTrailOutlivesEveryKeeperAndShowsWhatACrashMayHaveDropped(t *testing.
 	}
 	_, err = c.Command("audit", "--verify", "--seal", seal)
 	succeed(t, err)
-	if _, err = c.Command("audit", "--verify", "--seal", seal[:strings.Index(seal, ":")+1]+strings.Repeat("0", 64)+seal[strings.Index(seal, ","):]); !strings.Contains(fmt.Sprint(err), "not the one") {
+	// Pages go to the shards in turn, so the first shard may have had none, and then has no link to forge.
+	noLink := strings.Repeat("0", 64)
+	_, links, _ := strings.Cut(strings.TrimPrefix(seal, "0:"+noLink+","), ":")
+	if _, err = c.Command("audit", "--verify", "--seal", strings.Replace(seal, links[:len(noLink)], noLink, 1)); !strings.Contains(fmt.Sprint(err), "not the one") {
 		t.Errorf("another trail's seal got %v", err)
 	}
 }

@@ -97,7 +97,7 @@ pub type Ask = Duration;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RequestId(pub u64);
 
-/// A write's time in the leader's queue, and how much of all keepers' writes was taken in it.
+/// A write's time in the leader's queue, and how much of all keepers' writes the term has taken.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Wait {
     pub time: Duration,

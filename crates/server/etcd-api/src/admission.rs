@@ -166,7 +166,7 @@ impl Drop for Admitted<'_> {
         if self.end == End::Answered {
             let silence = now - std::mem::replace(&mut load.answered_at, now);
             // Pauses that keep coming are overload after all.
-            if took.min(silence) > prompt * 5 && now > load.draining_until + prompt * 10 {
+            if took.min(silence) > prompt * 3 && now > load.draining_until + prompt * 10 {
                 load.draining_until = now + prompt * 50;
             }
         }

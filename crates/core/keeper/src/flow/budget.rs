@@ -18,6 +18,8 @@ pub(super) struct Budget {
     bytes_min: usize,
     /// It never grows past so many times what a round trip has carried.
     growth_max: f64,
+    /// However short the way, it allows this long for batches to gather and for threads to be scheduled.
+    pub slack: Duration,
     request_timeout: Duration,
     /// The least round trip since the way last grew longer.
     quickest: Duration,
@@ -44,6 +46,7 @@ impl Budget {
             bytes: BYTES_AT_FIRST as f64,
             bytes_min,
             growth_max,
+            slack: tuning.request_timeout / 100,
             request_timeout: tuning.request_timeout,
             quickest: tuning.request_timeout / 20,
             on_time_at: Duration::ZERO,
@@ -55,11 +58,10 @@ impl Budget {
         self.bytes as usize
     }
 
-    /// How long a round trip takes with the whole budget under way. However short the way, it allows
-    /// 50 ms by default for batches to gather and for threads to be scheduled.
-    fn aim(&self) -> Duration {
+    /// How long a round trip takes with the whole budget under way.
+    pub fn aim(&self) -> Duration {
         let twice = (self.quickest * 2).min(self.request_timeout / 2);
-        twice.max(self.quickest + self.request_timeout / 100)
+        twice.max(self.quickest + self.slack)
     }
 
     /// The most work that a guess at the rate may put under way.

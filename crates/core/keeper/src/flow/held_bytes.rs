@@ -31,16 +31,19 @@ impl HeldBytes {
         self.total
     }
 
+    pub fn of(&self, client: ClientId) -> usize {
+        self.by_client.get(&client).copied().unwrap_or(0)
+    }
+
     pub fn is_full_for(&self, client: ClientId, bytes_max: usize) -> bool {
-        is_full(self.total, || self.by_client.get(&client).copied().unwrap_or(0), bytes_max)
+        is_full(self.total, || self.of(client), bytes_max)
     }
 
     /// For a bound that may have shrunk below what others hold. A client still gets an equal part
     /// of it, unless there are so many that this is less than a record.
     pub fn has_no_part_for(&self, client: ClientId, bytes_max: usize) -> bool {
-        let own = self.by_client.get(&client).copied().unwrap_or(0);
         self.is_full_for(client, bytes_max)
-            && own + PART_BYTES_MIN > bytes_max / self.by_client.len().max(1)
+            && self.of(client) + PART_BYTES_MIN > bytes_max / self.by_client.len().max(1)
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Each client has its own line, and spends its own part of the credit. Within that line its connections
 //! take turns by bytes, as in self-clocked fair queueing (Golestani, 1994). So a small write passes an import.
+//! A connection that has asked for less than its share goes first (Demers, Keshav and Shenker, 1989).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,6 +10,9 @@ use std::time::Duration;
 use store::ClientId;
 
 use crate::messages::{RequestId, Write};
+
+/// So much of its share a connection may save up: a few records.
+const SAVED_BYTES_MAX: u64 = 32 << 10;
 
 pub(crate) struct Waiting {
     pub write: Write,
@@ -32,10 +36,12 @@ pub(crate) struct Queue {
 #[derive(Default)]
 struct Line {
     turns: BTreeSet<(u64, RequestId)>,
-    /// The turn that was last served.
+    /// The latest turn that was served, less what may be saved up.
     clock: u64,
     /// The bytes and the last turn of each that has writes here.
     connections: BTreeMap<u32, (usize, u64)>,
+    /// The last turns of the others, unless the clock has passed them.
+    absent: BTreeMap<u32, u64>,
 }
 
 impl Queue {
@@ -72,18 +78,20 @@ impl Queue {
         self.writes.values().next().map(|(_, waiting)| waiting)
     }
 
-    pub fn next_of(&self, client: ClientId) -> Option<(RequestId, ClientId)> {
-        Some((self.lines.get(&client)?.turns.first()?.1, client))
+    pub fn next_of(&self, client: ClientId) -> Option<RequestId> {
+        Some(self.lines.get(&client)?.turns.first()?.1)
     }
 
-    pub fn next_of_each(&self) -> BTreeSet<(RequestId, ClientId)> {
-        self.lines.keys().filter_map(|&client| self.next_of(client)).collect()
+    pub fn clients(&self) -> impl Iterator<Item = ClientId> {
+        self.lines.keys().copied()
     }
 
     pub fn insert(&mut self, waiting: Waiting) {
         let (id, weight) = (waiting.write.request_id, waiting.write.weight());
         let line = self.lines.entry(waiting.client).or_default();
-        let (bytes, turn) = line.connections.entry(waiting.connection).or_default();
+        let returning = |connection: &u32| (0, line.absent.remove(connection).unwrap_or(0));
+        let (bytes, turn) =
+            line.connections.entry(waiting.connection).or_insert_with_key(returning);
         (*bytes, *turn) = (*bytes + weight, line.clock.max(*turn) + weight as u64);
         line.turns.insert((*turn, id));
         self.writes.insert(id, (*turn, waiting));
@@ -102,16 +110,19 @@ impl Queue {
     fn take(&mut self, id: RequestId, is_served: bool) -> Waiting {
         let (turn, waiting) = self.writes.remove(&id).expect("the caller has looked");
         let line = self.lines.get_mut(&waiting.client).expect("it had this write");
-        let (bytes, _) = line.connections.get_mut(&waiting.connection).expect("so had this");
+        let (bytes, last) = line.connections.get_mut(&waiting.connection).expect("so had this");
         line.turns.remove(&(turn, id));
-        if is_served {
-            line.clock = turn;
+        // It moves in steps, so that the absent are not gone through for every write.
+        if is_served && turn > line.clock + SAVED_BYTES_MAX {
+            line.clock = turn - SAVED_BYTES_MAX * 3 / 4;
+            line.absent.retain(|_, last| *last > line.clock);
         }
         self.bytes -= waiting.write.weight();
         *bytes -= waiting.write.weight();
         if line.turns.is_empty() {
             self.lines.remove(&waiting.client);
         } else if *bytes == 0 {
+            line.absent.insert(waiting.connection, (*last).min(line.clock + SAVED_BYTES_MAX));
             line.connections.remove(&waiting.connection);
         }
         waiting
@@ -127,20 +138,38 @@ mod tests {
     /// Connection 0 has eight writes of 1 MiB waiting, and then connection 1 adds a small one.
     fn beside_an_import() -> Queue {
         let mut queue = Queue::default();
-        for (id, (connection, bytes)) in (0..).zip([(0, 1 << 20); 8].into_iter().chain([(1, 99)])) {
-            let (request_id, command) = (RequestId(id), vec![0; bytes].into());
-            let write =
-                Write { origin: 0, request_id, is_resent: false, spread_under: None, command };
-            let (arrived_at, deadline) = Default::default();
-            queue.insert(Waiting { write, client: CLIENT, connection, arrived_at, deadline });
-        }
+        (0..8).for_each(|id| add(&mut queue, id, 0, 1 << 20));
+        add(&mut queue, 8, 1, 99);
         queue
+    }
+
+    fn add(queue: &mut Queue, id: u64, connection: u32, bytes: usize) {
+        let (request_id, command) = (RequestId(id), vec![0; bytes].into());
+        let write = Write { origin: 0, request_id, is_resent: false, spread_under: None, command };
+        let (arrived_at, deadline) = Default::default();
+        queue.insert(Waiting { write, client: CLIENT, connection, arrived_at, deadline });
+    }
+
+    /// Each greedy connection has one write waiting, and adds the next once that has gone.
+    #[test]
+    fn a_modest_connection_goes_before_a_hundred_greedy_ones() {
+        let mut queue = Queue::default();
+        (0..100).for_each(|it| add(&mut queue, it.into(), it, 8 << 10));
+        let mut served = [0; 100];
+        for id in 100..2100 {
+            let connection = queue.serve(queue.next_of(CLIENT).unwrap()).connection;
+            served[connection as usize] += 1;
+            add(&mut queue, id, connection, 8 << 10);
+        }
+        assert_eq!(served, [20; 100]);
+        add(&mut queue, 2100, 100, 8 << 10);
+        assert_eq!(queue.next_of(CLIENT), Some(RequestId(2100)));
     }
 
     #[test]
     fn a_small_write_passes_an_import_which_keeps_its_order() {
         let mut queue = beside_an_import();
-        let next = || Some(queue.serve(queue.next_of(CLIENT)?.0).write.request_id.0);
+        let next = || Some(queue.serve(queue.next_of(CLIENT)?).write.request_id.0);
         assert_eq!(Vec::from_iter(std::iter::from_fn(next)), [8, 0, 1, 2, 3, 4, 5, 6, 7]);
         assert_eq!(queue.bytes(), 0);
     }

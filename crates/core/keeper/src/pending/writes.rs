@@ -240,8 +240,8 @@ impl Writes {
                 is_present = !self.unlinked.contains(&keeper);
             }
         }
-        self.latest.credit.fade(now);
-        let writes = if is_present { self.take_due(now) } else { Vec::new() };
+        self.latest.credit.poll(now);
+        let writes = if is_present { self.take_due(now, out) } else { Vec::new() };
         if is_present {
             self.refuse_excess(&settings.tuning, now, out);
         } else {
@@ -344,18 +344,24 @@ impl Writes {
         }
     }
 
-    /// Oldest first, but a client that has spent its part of the credit holds up no other.
-    fn take_due(&mut self, now: Duration) -> Vec<Write> {
+    /// The client that has spent least goes first, and one that has spent its part holds up no other.
+    fn take_due(&mut self, now: Duration, out: &mut Outbox) -> Vec<Write> {
         let Recipient { ballot, unanswered_bytes, credit, .. } = &mut self.latest;
-        let (mut next, mut writes) = (self.unsent.next_of_each(), Vec::new());
-        while let Some((id, client)) = next.pop_first() {
-            if credit.has_room_for(client) {
+        let turn = |client, credit: &Credit, unsent: &Queue| {
+            Some((credit.spent_by(client), unsent.next_of(client)?, client))
+        };
+        let turns = self.unsent.clients().filter_map(|client| turn(client, credit, &self.unsent));
+        let (mut next, mut writes) = (BTreeSet::from_iter(turns), Vec::new());
+        while let Some((_, id, client)) = next.pop_first() {
+            if credit.has_room_for(client, now) {
                 let waiting = self.unsent.serve(id);
-                next.extend(self.unsent.next_of(client));
                 *unanswered_bytes += waiting.write.weight();
                 let ticket = Some(credit.spend(client, waiting.write.weight(), now));
                 writes.push(waiting.write.clone());
                 self.sent.insert(id, Sent { waiting, to: *ballot, ticket, may_be_applied: false });
+                next.extend(turn(client, credit, &self.unsent));
+            } else if let Some(at) = credit.paused_until(now) {
+                out.wake_at = out.wake_at.min(at);
             }
         }
         writes
@@ -365,7 +371,11 @@ impl Writes {
     /// time to commit. The backlog of an election gets longer.
     fn refuse_excess(&mut self, tuning: &Tuning, now: Duration, out: &mut Outbox) {
         let (timeout, unsent_before) = (tuning.request_timeout, self.unsent.bytes());
-        self.latest.overload.observe(self.latest.credit.is_spent(), tuning, now);
+        self.latest.overload.observe(
+            unsent_before > 0 || self.latest.credit.is_spent(),
+            tuning,
+            now,
+        );
         if now - self.latest.absent_at < timeout / 4 {
             return self.refuse_unsent_due(now + timeout / 2, Refusal::Busy, out);
         }

@@ -37,6 +37,7 @@ pub(super) struct Backups {
     /// Someone waits for the standbys to hear that the slots below this have committed.
     awaited: Slot,
     held: Slot,
+    carried_to: Duration,
     released: Slot,
     secured: Secured,
     /// Since when the shares of the next slot have waited only for it to be secured.
@@ -79,6 +80,7 @@ struct Standby {
     owes_since: Option<Duration>,
     /// Smoothed over its last few answers.
     round_trip: Duration,
+    quickest_trip: Duration,
     /// So much of its delay is put down to [our own link](OwnLink).
     excused: Duration,
     /// Messages sent before this may still report the gap that was then filled.
@@ -96,6 +98,7 @@ impl Backups {
         let standby = |id| Standby {
             id,
             owes_since: cx.peers.silent_since(id, cx.now),
+            quickest_trip: cx.settings.timing().silence,
             avoidance: cx.settings.timing().stall / 10,
             ..Standby::default()
         };
@@ -107,6 +110,7 @@ impl Backups {
             own_syncs: VecDeque::new(),
             awaited: Slot::default(),
             held: Slot::default(),
+            carried_to: cx.now,
             released: Slot::default(),
             secured: Secured::default(),
             unsecured_since: None,
@@ -127,6 +131,11 @@ impl Backups {
     /// A standby has the slots below this, or none is present.
     pub fn held(&self) -> Slot {
         self.held
+    }
+
+    /// What was sent to the backup before this time is not waiting in any queue.
+    pub fn carried_to(&self) -> Duration {
+        self.carried_to
     }
 
     /// The shares of the slots below this may leave.
@@ -162,7 +171,9 @@ impl Backups {
         };
         (standby.answered, standby.heard_at) = (reply.sent_at, now);
         standby.owes_since = (Some(reply.sent_at) < standby.sent_at).then_some(reply.sent_at);
-        standby.round_trip = (standby.round_trip * 7 + now.saturating_sub(reply.sent_at)) / 8;
+        let took = now.saturating_sub(reply.sent_at);
+        standby.round_trip = (standby.round_trip * 7 + took) / 8;
+        standby.quickest_trip = standby.quickest_trip.min(took);
         standby.held = reply.held;
         standby.matched =
             if reply.position.lies_on(chain) { reply.position.end } else { Slot::default() };
@@ -213,7 +224,8 @@ impl Backups {
         let has_opened = self.released >= leader.recovered_end();
         let present = self.standbys.iter().filter(|standby| standby.is_present(cx));
         let awaited = present.filter(|it| !(has_opened && it.is_late_by_its_own_link(cx)));
-        let held = awaited.map(|standby| standby.held).max().unwrap_or(end);
+        let held = awaited.clone().map(|standby| standby.held).max().unwrap_or(end);
+        self.carried_to = awaited.map(|it| it.answered + it.quickest_trip).max().unwrap_or(now);
         cx.log.sync_soon(end);
         let synced = self.standbys.iter().map(|it| it.synced).fold(cx.log.synced(), Slot::max);
         if synced > self.released || synced >= held.min(end) {

@@ -138,7 +138,6 @@ mod tests {
                 },
                 client_id: ClientId(client),
                 arrived_at: Duration::ZERO,
-                taken_before: 0,
                 deadline: Duration::ZERO,
                 stage: Stage::Untried,
                 wanted: Default::default(),

@@ -383,6 +383,8 @@ impl Term {
             };
             proposer.observe(&self.leader, laggards, cx);
             proposer.poll(&self.leader, wall_clock, cx);
+            let carried_to = self.backups.as_ref().map_or(cx.now, Backups::carried_to);
+            proposer.taken.release(carried_to, self.leader.ballot(), cx);
             read_index_queue.poll(&mut self.leader, new_shares, cx);
         }
         // An acceptor whose vote a term needs in order to serve may have no room until it is told.

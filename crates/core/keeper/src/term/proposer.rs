@@ -58,7 +58,7 @@ const RUN_KEYS: usize = (128 << 10) / RUNS_MAX;
 pub(super) struct Proposer {
     queue: FairQueue,
     cold: ColdWrites,
-    taken: Taken,
+    pub taken: Taken,
     closed: bool,
     had_quorum_at: Duration,
     /// What last kept writes waiting, and until when that counts.
@@ -138,7 +138,6 @@ impl Proposer {
                     write,
                     client_id,
                     arrived_at: cx.now,
-                    taken_before: self.taken.bytes,
                     deadline,
                     stage: Stage::Untried,
                     wanted: Default::default(),
@@ -173,7 +172,7 @@ impl Proposer {
     pub fn observe(&mut self, leader: &Leader, laggards: impl FnOnce() -> Laggards, cx: &Context) {
         let writes_held = self.writes_queued(cx) + self.runs.writes_len() + self.replies.len();
         self.window.observe(leader.committed(), cx.now);
-        self.throttle.observe(leader.committed(), writes_held, laggards, cx.now);
+        self.throttle.observe(self.window.quickest_commit(), writes_held, laggards, cx.now);
     }
 
     pub fn budget(&self, now: Duration) -> (usize, Option<Brake>) {
@@ -261,7 +260,7 @@ impl Proposer {
                 batches.iter().map(|executed| executed.proposal.weight() + ENTRY_BYTES).sum();
             let end = first + batches.len() as u64;
             self.window.count_run(end, bytes, cx.log, cx.now);
-            self.throttle.count_run(began_at, end, writes.len(), bytes, is_overloaded(cx));
+            self.throttle.count_run(began_at, writes.len(), bytes, is_overloaded(cx));
         }
         let mut clients = writes.into_iter().map(|queued| queued.client());
         let mut proposals = Vec::with_capacity(batches.len());

@@ -24,8 +24,6 @@ pub(super) struct Queued {
     pub write: Write,
     pub client_id: ClientId,
     pub arrived_at: Duration,
-    /// [`Taken::bytes`](super::taken::Taken::bytes) at that time.
-    pub taken_before: u64,
     pub deadline: Duration,
     pub stage: Stage,
     /// The missing values that it reads.

@@ -62,15 +62,8 @@ fn a_standby_whose_link_is_full_of_its_own_writes_does_not_feed_the_other() {
         let slow = story.keepers()[slow];
         let uplink = Uplink { per_byte: Duration::from_micros(1), ..Uplink::default() };
         story.world.cx.network.uplinks.insert(Node::Keeper(slow), uplink);
-        let mut saved_in = |seconds| {
-            let before = story.world.cx.oracle.history.latest().revision();
-            for _ in 0..seconds * 10 {
-                story.offer(slow.0.into(), 20);
-                story.wait(100 * MS);
-            }
-            story.world.cx.oracle.history.latest().revision() - before
-        };
-        let (_, saved) = (saved_in(10), saved_in(10));
+        let mut saved_in = |steps| story.saved_of([slow.0.into()], 20, 100 * MS, steps);
+        let (_, saved) = (saved_in(100), saved_in(100));
         assert!(saved > 1000, "{saved} in ten seconds");
     }
 }
@@ -97,8 +90,27 @@ fn a_leader_without_sessions_is_only_busy_while_its_connections_stand() {
     assert_eq!(refusals, [Some(Refusal::Busy), Some(Refusal::NoLeader)]);
 }
 
+/// Each keeper sends 4.33 bytes for each that it takes, so links of 80 MB/s carry 6,800 writes a second.
+/// If the leader's own writes crowd out the others', its link alone is the limit.
+#[test]
+fn links_that_are_overloaded_are_all_kept_busy() {
+    let mut story = idle_with(Tuning { batch_bytes_max: 64 << 10, ..Tuning::default() });
+    let uplink = Uplink { per_byte: Duration::from_nanos(12), ..Uplink::default() };
+    let uplinks = story.keepers().map(|id| (Node::Keeper(id), uplink));
+    story.world.cx.network.uplinks.extend(uplinks);
+    // Otherwise entries would overtake each other, and be sent again.
+    story.world.cx.scenario.latency = Duration::ZERO;
+    let mut saved_in = |steps| story.saved_of([0, 1, 2], 35, 10 * MS, steps);
+    let (_, saved) = (saved_in(50), saved_in(50));
+    assert!(saved > 2900, "{saved} in half a second");
+}
+
 fn idle() -> Story {
-    let mut story = calm(Tuning::default(), |scenario| scenario.is_only_shard = true);
+    idle_with(Tuning::default())
+}
+
+fn idle_with(tuning: Tuning) -> Story {
+    let mut story = calm(tuning, |scenario| scenario.is_only_shard = true);
     for node in story.world.nodes() {
         story.world.machine(node).0.clock.rate = 1000;
     }
@@ -109,6 +121,22 @@ fn idle() -> Story {
 }
 
 impl Story {
+    /// Offers `count` writes at each of the `keepers` after every `pause`.
+    fn saved_of<const N: usize>(
+        &mut self,
+        keepers: [usize; N],
+        count: usize,
+        pause: Duration,
+        steps: u32,
+    ) -> i64 {
+        let before = self.world.cx.oracle.history.latest().revision();
+        for _ in 0..steps {
+            keepers.into_iter().for_each(|at| self.offer(at, count));
+            self.wait(pause);
+        }
+        self.world.cx.oracle.history.latest().revision() - before
+    }
+
     fn offer(&mut self, keeper: usize, count: usize) {
         for _ in 0..count {
             let put = Operation::Put { key: 0, bytes: 8000 };

@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use paxos::{AcceptorId, KeeperId, Slot};
+use paxos::{AcceptorId, KeeperId};
 
 /// The throttle is applied for at most this many spans on end, and then rests for half as long.
 const SPANS_ON_MAX: u32 = 8;
@@ -42,10 +42,6 @@ pub(crate) struct CatchUpThrottle {
     span_length: Duration,
     span: Span,
     observed_at: Duration,
-    /// The quickest that a run has ever committed, which is what it takes with no queue anywhere.
-    quickest: Duration,
-    /// The end of the run that is being timed, and when it began.
-    timing: Option<(Slot, Duration)>,
     state: State,
     spans_off_next: u32,
 }
@@ -80,8 +76,6 @@ impl CatchUpThrottle {
             span_length,
             span: Span { began: now, ..Span::default() },
             observed_at: now,
-            quickest: span_length,
-            timing: None,
             state: State::Off { spans_left: 0, last_bytes_per_second: 0.0 },
             spans_off_next: 1,
         }
@@ -102,19 +96,10 @@ impl CatchUpThrottle {
         Turn { at, writes_max: usual.writes_per_run.max(excess) }
     }
 
-    /// Counts a run of the executor that made the slots up to `end`.
-    pub fn count_run(
-        &mut self,
-        began: Duration,
-        end: Slot,
-        writes: usize,
-        bytes: usize,
-        is_overloaded: bool,
-    ) {
+    pub fn count_run(&mut self, began: Duration, writes: usize, bytes: usize, is_overloaded: bool) {
         self.span.bytes += bytes;
         self.span.writes += writes;
         self.span.runs_with_writes += usize::from(writes > 0);
-        self.timing.get_or_insert((end, began));
         if let State::On { usual, next_run_at, .. } = &mut self.state {
             let rate = usual.bytes_per_second * if is_overloaded { 0.9 } else { 0.5 };
             let pause = Duration::from_secs_f64(bytes as f64 / rate);
@@ -126,27 +111,24 @@ impl CatchUpThrottle {
     /// `writes_held` have arrived at the leader, and are not yet answered.
     pub fn observe(
         &mut self,
-        committed: Slot,
+        quickest_commit: Duration,
         writes_held: usize,
         laggards: impl FnOnce() -> Laggards,
         now: Duration,
     ) {
         let elapsed = now - std::mem::replace(&mut self.observed_at, now);
         self.span.held += elapsed * writes_held as u32;
-        if let Some((_, began)) = self.timing.take_if(|(end, _)| *end <= committed) {
-            self.quickest = self.quickest.min(now - began);
-        }
         let is_over = now - self.span.began >= self.span_length;
         let laggards = (is_over || self.is_on()).then(laggards);
         // Once all have caught up, clients need not wait for the span to end.
         if let Some(laggards) = laggards.filter(|laggards| is_over || laggards.is_empty()) {
             let span =
                 std::mem::replace(&mut self.span, Span { began: now, laggards, ..Span::default() });
-            self.decide(&span);
+            self.decide(&span, quickest_commit);
         }
     }
 
-    fn decide(&mut self, span: &Span) {
+    fn decide(&mut self, span: &Span, quickest_commit: Duration) {
         let Span { began: now, laggards, .. } = &self.span;
         let seconds = (*now - span.began).as_secs_f64();
         let bytes_per_second = span.bytes as f64 / seconds;
@@ -162,7 +144,7 @@ impl CatchUpThrottle {
                 *spans_left = spans_left.saturating_sub(1);
                 let before = std::mem::replace(last_bytes_per_second, bytes_per_second);
                 let is_saturated =
-                    span.writes > 0 && span.held > 2 * self.quickest * span.writes as u32;
+                    span.writes > 0 && span.held > 2 * quickest_commit * span.writes as u32;
                 // A slower node is past helping, and a faster one needs no help.
                 let stuck = paces.find(|(_, pace)| (0.5..1.33).contains(pace));
                 if let Some((node, _)) = stuck.filter(|_| *spans_left == 0 && is_saturated) {

@@ -3,6 +3,8 @@
 
 use std::collections::VecDeque;
 
+use paxos::Slot;
+
 use super::*;
 
 const MS: Duration = Duration::from_millis(1);
@@ -127,7 +129,7 @@ impl Model {
             let behind =
                 (laggard < committed).then_some((Node::Acceptor(AcceptorId(7)), laggard.0));
             throttle.observe(
-                committed,
+                20 * MS,
                 queued + in_flight.len(),
                 || behind.into_iter().collect(),
                 now,
@@ -139,13 +141,7 @@ impl Model {
             if writes > 0 && turn.at <= now {
                 queued -= writes;
                 in_flight.extend(std::iter::repeat_n(now, writes));
-                throttle.count_run(
-                    now,
-                    committed + in_flight.len() as u64,
-                    writes,
-                    writes,
-                    self.is_overloaded,
-                );
+                throttle.count_run(now, writes, writes, self.is_overloaded);
             }
         }
         let most = u64::from(self.seconds) * 1000 * CAPACITY;

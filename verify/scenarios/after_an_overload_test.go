@@ -42,7 +42,7 @@ func requireRefusalsToEnd(t *testing.T, usual cluster.Uplink, pause time.Duratio
 	time.AfterFunc(liftAt, func() { standby.Shape(usual) })
 
 	var puts sync.WaitGroup
-	var refused atomic.Int64
+	var refused, lastRefused atomic.Int64
 	smallValue, mediumValue, largeValue, began := thinValue(smallBytes), thinValue(mediumBytes), thinValue(1<<20), time.Now()
 	for i := 0; time.Since(began) < endAt; i++ {
 		time.Sleep(time.Until(began.Add(time.Duration(i) * pause)))
@@ -53,12 +53,16 @@ func requireRefusalsToEnd(t *testing.T, usual cluster.Uplink, pause time.Duratio
 			value = mediumValue
 		}
 		puts.Go(func() {
-			if err := thinPut(client, fmt.Sprint("k", i), value); isCalm && errors.Is(err, rpctypes.ErrTooManyRequests) {
-				refused.Add(1)
+			if err := thinPut(client, fmt.Sprint("k", i), value); errors.Is(err, rpctypes.ErrTooManyRequests) {
+				lastRefused.Store(int64(i))
+				if isCalm {
+					refused.Add(1)
+				}
 			}
 		})
 	}
 	puts.Wait()
+	t.Logf("the last put to be refused was due at %v", time.Duration(lastRefused.Load())*pause)
 	if refused.Load() > 0 {
 		t.Errorf("%d puts were refused over 5 s after the cap was lifted", refused.Load())
 	}

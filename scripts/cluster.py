@@ -75,6 +75,17 @@ class Blindlog:
     def leader(self):
         return next(name for name, node in self.nodes().items() if node["state"] == "leader")
 
+    @contextlib.contextmanager
+    def avoiding(self, names):
+        """Loads that start meanwhile call only the other keepers."""
+        every = self.target[0]
+        endpoints = zip(KEEPERS, every.removeprefix("--endpoints=").split(","), strict=True)
+        self.target[0] = "--endpoints=" + ",".join(endpoint for name, endpoint in endpoints if name not in names)
+        try:
+            yield
+        finally:
+            self.target[0] = every
+
     def kill(self, name):
         os.kill(self.pids.pop(name), signal.SIGKILL)
 

@@ -17,5 +17,5 @@ So it is no regression. Other work shared those cores in most runs, the fourth r
 **The cause is not isolated.** A profile is flat: 29% for the test's own process, 18% for the threads for clients, 15% for links, 13% for jobs and 10% for the keeper's thread.
 The logs show connections ending with `the peer does not answer` again and again. Redialling, and the trials that a slow leader asks for, both take more CPU, and may keep that up.
 
-**What was done.** The test has four cores, so that the link is its bottleneck on any machine. Its limits, load and times are unchanged.
-An independent check pointed out that this also gives the nodes more CPU, and so is less strict. The same test therefore still runs on two cores, as `TestAnOverloadedSlowLinkSavesWritesOnTwoCores`, marked with this bug.
+**The test is unchanged,** so it can fail on a slow or busy machine. a37a8802 gave it four cores, and marked a copy on two as an open bug.
+An independent check pointed out that this also gives the nodes more CPU, and so is less strict. It was taken back.

@@ -111,8 +111,7 @@ pub struct Standing {
     is_pass_at_leisure: bool,
     pub(crate) owed_bytes: u64,
     pub(crate) wanted_below: Slot,
-    /// The chunks below this slot are finished.
-    pub(crate) cursor: Slot,
+    pub(crate) is_in_mid_chunk: bool,
 }
 
 /// A run's batches and their replies, before they are encoded.
@@ -227,7 +226,7 @@ impl Executor {
                 && pacer.squeeze_progress().is_none(),
             owed_bytes: pacer.owed_bytes(),
             wanted_below: pacer.wanted_below(),
-            cursor: pacer.cursor(),
+            is_in_mid_chunk: self.rewriter.is_busy(),
         }
     }
 

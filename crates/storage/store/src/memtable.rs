@@ -70,13 +70,14 @@ impl Memtable {
 
     /// What was last written to `key`, if anything was: a row, or None for a delete.
     pub(crate) fn get(&self, key: &[u8]) -> Option<Option<Row>> {
-        self.get_since(Hashed::new(key), Slot(0))
+        self.get_since(key, Slot(0))
     }
 
     /// Like `get`, but may overlook what was written before `slot`.
-    pub(crate) fn get_since(&self, key: Hashed, slot: Slot) -> Option<Option<Row>> {
+    pub(crate) fn get_since(&self, key: &[u8], slot: Slot) -> Option<Option<Row>> {
+        let hash = Hashed::new(key).hash;
         let mut runs = self.runs.iter().rev().take_while(|run| run.last >= slot);
-        runs.find_map(|run| run.get(key.hash, key.key)).map(unpack)
+        runs.find_map(|run| run.get(hash, key)).map(unpack)
     }
 
     pub(crate) fn layer(&self, range: KeyRange) -> Layer<'_> {

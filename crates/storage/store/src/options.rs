@@ -37,9 +37,6 @@ pub struct Options {
     pub terms_max: usize,
     /// Some tens of milliseconds' worth.
     pub census_step_rows: usize,
-    /// A census keeps its snapshot until the folder has grown by this part of the live bytes. At the
-    /// peak's rate it ends before that, since it scans over 25 records for each that clients write.
-    pub census_growth_divisor: u64,
     /// So many bytes of rows are counted within a second, and so many of headers are followed as soon.
     /// The list of live values is not saved for fewer.
     pub unsaved_header_bytes: u64,
@@ -87,7 +84,6 @@ impl Options {
             log_to_live_ratio: tuning.log_to_live_ratio,
             terms_max: 4096,
             census_step_rows: 1 << 16,
-            census_growth_divisor: 16,
             unsaved_header_bytes: tuning.segment_bytes,
             derive: None,
             counted_rows_max: (tuning.segment_bytes >> 13).clamp(8, 8192) as usize,

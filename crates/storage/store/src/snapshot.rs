@@ -15,7 +15,6 @@ use crate::memtable::Memtable;
 use crate::merge::{KeyRange, Layer, merge_rows};
 use crate::reader::Shared;
 use crate::row::{Body, Place};
-use crate::write_set::Hashed;
 use crate::{
     Derived, Error, Footprint, Meter, Reader, Result, Row, Scan, View, Visit, Wait, Wanted,
 };
@@ -290,7 +289,7 @@ impl Snapshot {
     }
 
     /// Whether the row that `slot` wrote to `key`, which was alive at `judged_at`, still is.
-    pub(crate) fn still_holds(&self, key: Hashed, slot: Slot, judged_at: Slot) -> Result<bool> {
+    pub(crate) fn still_holds(&self, key: &[u8], slot: Slot, judged_at: Slot) -> Result<bool> {
         // As a rule, all that was written since is still in memory, and the index can be spared.
         let State { recent, saving, checkpoint, .. } = &*self.state;
         if checkpoint.mark().chain.end() <= judged_at
@@ -298,7 +297,7 @@ impl Snapshot {
         {
             return Ok(true);
         }
-        Ok(self.get(key.key)?.is_some_and(|row| row.is_from(slot)))
+        Ok(self.get(key)?.is_some_and(|row| row.is_from(slot)))
     }
 
     /// Newest first.

@@ -491,7 +491,7 @@ impl Transaction {
         let hashed = Hashed::new(&key);
         let is_alive = match self.in_flight.get(hashed) {
             Some((last, _)) => last == slot,
-            None => self.committed.still_holds(hashed, slot, judged_at)?,
+            None => self.committed.still_holds(&key, slot, judged_at)?,
         };
         if !is_alive || self.open.position(hashed).is_some() {
             return Ok(());

@@ -6,7 +6,6 @@
 //!
 //! It takes minutes in a large store, and one snapshot would keep every table that was merged
 //! meanwhile. So it moves on to newer ones, and counts again the rows that have changed behind it.
-//! Each of those is a random read, which clients' writes need too, so it moves on only when it must.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -41,8 +40,6 @@ const WAITING_STEPS: usize = 128;
 pub(super) struct Census {
     /// All below is about its rows before `next_key`, once `changes` is None.
     pub snapshot: Snapshot,
-    /// Of the entries and values on the disk, when that was taken.
-    held_bytes: u64,
     /// None after the last row.
     next_key: Option<Bytes>,
     sum: Totals,
@@ -76,8 +73,7 @@ impl Census {
     pub fn new(snapshot: Snapshot) -> Self {
         let (values, sum, died, changes) = Default::default();
         let (next_key, heaps) = (Some(Bytes::new()), vec![Vec::new(); HEAPS]);
-        let (held_bytes, spare_steps) = (snapshot.shared.entries.bytes_on_disk(), SPARE_STEPS_MAX);
-        Self { snapshot, held_bytes, next_key, sum, values, heaps, died, changes, spare_steps }
+        Self { snapshot, next_key, sum, values, heaps, died, changes, spare_steps: SPARE_STEPS_MAX }
     }
 
     /// Returns true once it has seen all rows.
@@ -109,14 +105,9 @@ impl Census {
         Ok(self.died.is_empty())
     }
 
-    /// Goes on in the present snapshot, once it has caught up with its own and that is in the way.
+    /// Goes on in the present snapshot, once it has caught up with its own.
     pub fn move_on(&mut self) {
-        if self.changes.is_none()
-            && self.next_key.is_some()
-            && self.spare_steps > 0
-            && self.is_in_the_way()
-        {
-            self.held_bytes = self.snapshot.shared.entries.bytes_on_disk();
+        if self.changes.is_none() && self.next_key.is_some() && self.spare_steps > 0 {
             let present = self.snapshot.renewed();
             let unread = self.snapshot.applied()..present.applied();
             let before = std::mem::replace(&mut self.snapshot, present);
@@ -135,16 +126,6 @@ impl Census {
             "the index has {} bytes of rows and {} of values, and the log says {} and {}",
             found.0, found.1, stated.0, stated.1
         )))
-    }
-
-    /// A snapshot keeps garbage on the disk. Moving on takes a while, so it begins at half of the room.
-    fn is_in_the_way(&self) -> bool {
-        let (shared, totals) = (&self.snapshot.shared, &self.snapshot.state.mark.totals);
-        let ample_bytes = shared.space.lock().ample_bytes;
-        let room_bytes = shared.bytes_to_bound().min(ample_bytes);
-        let grown_bytes = shared.entries.bytes_on_disk().saturating_sub(self.held_bytes);
-        let live_bytes = totals.live_bytes + totals.value_bytes;
-        grown_bytes >= room_bytes.min(live_bytes / shared.options.census_growth_divisor)
     }
 
     fn scan(&mut self) -> Result<()> {

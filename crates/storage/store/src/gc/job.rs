@@ -9,13 +9,10 @@ use paxos::Slot;
 
 use crate::batch;
 use crate::row::Short;
-use crate::write_set::Hashed;
 use crate::{Error, Result, Row, Snapshot};
 
 /// The executor looks at each row of a chunk once more; this keeps that to a few milliseconds.
 pub(crate) const CHUNK_ROWS_MAX: usize = 4096;
-/// One for each step of the [`Pipeline`](crate::Pipeline).
-pub(crate) const CHUNKS_OUT_MAX: usize = 3;
 /// A row takes 250 bytes while it waits, however small it is in the log.
 const READ_ROWS_MAX: usize = 8 * CHUNK_ROWS_MAX;
 
@@ -108,19 +105,6 @@ fn judge(committed: &Snapshot, mut chunks: Vec<Chunk>) -> Result<Vec<Chunk>> {
 }
 
 impl Chunk {
-    /// Drops the rows that have died since they were judged. That needs no order, and leaves the
-    /// executor only the slots after `committed` to search.
-    pub(crate) fn judge_again(&mut self, committed: &Snapshot) -> Result<()> {
-        let holds =
-            |old: &OldRow| committed.still_holds(Hashed::new(&old.key), old.slot, old.judged_at);
-        let mut verdicts = self.rows.iter().map(holds).collect::<Result<Vec<_>>>()?.into_iter();
-        self.rows.retain_mut(|old| {
-            old.judged_at = old.judged_at.max(committed.applied());
-            verdicts.next().expect("one for each row")
-        });
-        Ok(())
-    }
-
     pub(crate) fn extend(&mut self, next: Self) {
         self.slots.end = next.slots.end;
         self.bytes += next.bytes;

@@ -2,12 +2,9 @@
 //! again, and moves the trim point past them. A value stays where it is, unless a
 //! [`Pass::Values`](crate::Pass::Values) wants it dealt afresh.
 
-use std::collections::BTreeMap;
 use std::time::SystemTime;
 
-use paxos::Slot;
-
-use super::job::{CHUNKS_OUT_MAX, Chunk};
+use super::job::Chunk;
 use super::pacer::{Pacer, Run};
 use crate::draft::Draft;
 use crate::totals::Totals;
@@ -22,9 +19,8 @@ const READ_AHEAD_ROWS: usize = 32;
 pub(crate) struct Rewriter {
     pub pacer: Pacer,
     options: Options,
-    /// By first slot: the rest of a chunk whose values are being dealt afresh, and chunks that came
-    /// before an earlier one was finished.
-    waiting: BTreeMap<Slot, Chunk>,
+    /// The rest of a chunk whose values are being dealt afresh.
+    unfinished: Option<Chunk>,
     redeal_credit_bytes: i64,
     last_run: Option<SystemTime>,
 }
@@ -32,7 +28,12 @@ pub(crate) struct Rewriter {
 impl Rewriter {
     pub fn new(options: Options, totals: Totals) -> Self {
         let pacer = Pacer::new(options.clone(), totals);
-        Self { pacer, options, waiting: BTreeMap::new(), redeal_credit_bytes: 0, last_run: None }
+        Self { pacer, options, unfinished: None, redeal_credit_bytes: 0, last_run: None }
+    }
+
+    /// Whether it must not be given another chunk yet.
+    pub fn is_busy(&self) -> bool {
+        self.unfinished.is_some()
     }
 
     /// Follows each run of clients' commands. Returns the batches that it has added to `tx`.
@@ -43,18 +44,15 @@ impl Rewriter {
         has_room: bool,
         tx: &mut Transaction,
     ) -> Result<Vec<Draft>> {
-        self.waiting.extend(chunk.map(|it| (it.slots.start, it)));
-        assert!(self.waiting.len() <= CHUNKS_OUT_MAX);
+        assert!(chunk.is_none() || !self.is_busy());
         self.pacer.count(run);
         self.earn_credit(run.now, run.after.value_bytes + run.after.log_bytes);
         tx.allow_garbage(self.pacer.budget(run.after).garbage_bytes_max);
         let mut batches = Vec::new();
-        while has_room && let Some(mut chunk) = self.waiting.remove(&self.pacer.cursor()) {
-            batches.extend(self.rewrite_chunk(&mut chunk, tx)?);
-            if !chunk.rows.is_empty() {
-                self.waiting.insert(chunk.slots.start, chunk);
-                break;
-            }
+        if let Some(chunk) = chunk.or(self.unfinished.take_if(|_| has_room)) {
+            self.rewrite_chunk(chunk, tx, &mut batches)?;
+            meters::cleaned_bytes(self.options.shard.0)
+                .inc_by(batches.iter().map(|it| it.bytes() as u64).sum());
         }
         self.pacer.squeeze(run, tx.totals(), tx.slot());
         Ok(batches)
@@ -68,8 +66,12 @@ impl Rewriter {
         self.redeal_credit_bytes = self.redeal_credit_bytes.saturating_add(earned as i64).min(most);
     }
 
-    /// Leaves in `chunk` the rows that must wait for the pace of values.
-    fn rewrite_chunk(&mut self, chunk: &mut Chunk, tx: &mut Transaction) -> Result<Vec<Draft>> {
+    fn rewrite_chunk(
+        &mut self,
+        mut chunk: Chunk,
+        tx: &mut Transaction,
+        batches: &mut Vec<Draft>,
+    ) -> Result<()> {
         let (before, block_bytes) = (tx.totals(), self.options.block_bytes);
         // In smaller batches the entries' own overhead would be garbage enough to clean for ever.
         let bytes_max = self.options.batch_bytes_max.max(4096 + 32 * block_bytes as usize);
@@ -77,7 +79,7 @@ impl Rewriter {
         let may_pause = !self.pacer.is_near_limit(before);
         let is_wanted =
             |old: &super::OldRow| old.row.address().is_some_and(|it| before.is_to_be_redealt(it));
-        let (mut batches, mut announced) = (Vec::new(), 0);
+        let mut announced = 0;
         while let Some(old) = chunk
             .rows
             .pop_front_if(|old| !(may_pause && is_wanted(old) && self.redeal_credit_bytes <= 0))
@@ -96,7 +98,7 @@ impl Rewriter {
             }
             tx.rewrite(old, is_redealt)?;
         }
-        let trim = if chunk.rows.is_empty() { self.pacer.advance(chunk) } else { None };
+        let trim = if chunk.rows.is_empty() { self.pacer.advance(&chunk) } else { None };
         if let Some((to, bytes)) = trim {
             tx.trim(to, bytes);
         }
@@ -106,8 +108,7 @@ impl Rewriter {
         let (after, trimmed) = (tx.totals(), trim.map_or(0, |(_, bytes)| bytes));
         self.pacer
             .count_rewritten((after.log_bytes + trimmed).saturating_sub(before.log_bytes), after);
-        meters::cleaned_bytes(self.options.shard.0)
-            .inc_by(batches.iter().map(|it| it.bytes() as u64).sum());
-        Ok(batches)
+        self.unfinished = Some(chunk).filter(|chunk| !chunk.rows.is_empty());
+        Ok(())
     }
 }

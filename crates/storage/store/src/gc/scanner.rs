@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use paxos::Slot;
 
-use super::job::{CHUNK_ROWS_MAX, CHUNKS_OUT_MAX, Chunk, ScanJob, Scanned, Task};
+use super::job::{CHUNK_ROWS_MAX, Chunk, ScanJob, Scanned, Task};
 use crate::{Executor, Reader, Standing};
 
 /// A job that finds much owed reads up to this many times the least.
@@ -20,14 +20,16 @@ const READY_JOBS_MAX: u64 = 12;
 const JUDGING_JOBS_MAX: usize = 8;
 /// What was read is judged in jobs of about this many rows.
 const JUDGED_ROWS: usize = CHUNK_ROWS_MAX / 2;
+/// No more are judged while this many wait. The executor seeks each in all that was written since.
+const READY_ROWS_MAX: usize = 2 * CHUNK_ROWS_MAX;
 
-/// Belongs to one executor, which must be given every chunk that is taken.
+/// Belongs to one executor, which must be given every chunk that is taken, in order.
 pub struct Scanner {
     reader: Reader,
     gc_job_bytes: u64,
     /// Where the next reading begins. None while one is under way.
     next: Option<Slot>,
-    /// As the executor last said, less the chunks that it had not finished.
+    /// As the executor last said, less the chunks taken since.
     owed_bytes: u64,
     wanted_below: Slot,
     /// All that was read and not yet taken.
@@ -35,10 +37,9 @@ pub struct Scanner {
     unjudged: VecDeque<Chunk>,
     /// What is being judged, or has been while something earlier has not, by its first slot.
     judging: BTreeMap<Slot, Option<Vec<Chunk>>>,
+    /// The executor is part of the way through a chunk, and takes no other.
+    is_executor_busy: bool,
     ready: VecDeque<Chunk>,
-    /// The end and the bytes of each chunk that was taken, until the executor says that it is past it.
-    out: VecDeque<(Slot, u64)>,
-    overlap_bytes: u64,
     /// No chunk that is handed out goes past this.
     end: Slot,
 }
@@ -54,18 +55,17 @@ impl Scanner {
             read_bytes: 0,
             unjudged: VecDeque::new(),
             judging: BTreeMap::new(),
+            is_executor_busy: false,
             ready: VecDeque::new(),
-            out: VecDeque::new(),
-            overlap_bytes: 0,
             end: Slot::LIMIT,
         }
     }
 
     /// Learns how much cleaning is owed after a run.
     pub fn consult(&mut self, standing: &Standing) {
-        self.out.retain(|&(end, _)| end > standing.cursor);
-        self.owed_bytes = standing.owed_bytes.saturating_sub(self.out_bytes());
+        self.owed_bytes = standing.owed_bytes;
         self.wanted_below = standing.wanted_below;
+        self.is_executor_busy = standing.is_in_mid_chunk;
     }
 
     /// A job that is due. One may be reading at a time, and several judging.
@@ -96,27 +96,15 @@ impl Scanner {
         self.end = end;
     }
 
-    /// Lets a full chunk go out beside others, as long as those have less than `bytes`.
-    pub fn overlap_within(&mut self, bytes: usize) {
-        self.overlap_bytes = bytes as u64;
-    }
-
     pub fn has_chunk(&self) -> bool {
-        self.out.is_empty() && self.due().next().is_some() || self.has_full_chunk()
-    }
-
-    /// Whether one is ready that need not wait, either to grow or for those that are out.
-    pub fn has_full_chunk(&self) -> bool {
-        self.out.len() < CHUNKS_OUT_MAX
-            && self.out_bytes() < self.overlap_bytes
-            && self.due().map(|chunk| chunk.rows.len()).sum::<usize>() >= CHUNK_ROWS_MAX
+        self.ready.front().is_some_and(|it| it.slots.end <= self.end) && !self.is_executor_busy
     }
 
     /// About half of what is ready, so that a late job is spread over the next few runs.
     pub fn take_chunk(&mut self) -> Option<Chunk> {
         let bytes_max = (self.read_bytes / 2).max(self.gc_job_bytes);
-        let mut chunk = self.has_chunk().then(|| self.ready.pop_front())??;
-        let is_due = |chunk: &mut Chunk| chunk.slots.end <= self.end;
+        let is_due = |chunk: &mut Chunk| !self.is_executor_busy && chunk.slots.end <= self.end;
+        let mut chunk = self.ready.pop_front_if(is_due)?;
         // A chunk frees nothing until all of it is written, so on a full disk it must not overshoot.
         while chunk.rows.len() < CHUNK_ROWS_MAX
             && let Some(next) =
@@ -124,7 +112,6 @@ impl Scanner {
         {
             chunk.extend(next);
         }
-        self.out.push_back((chunk.slots.end, chunk.bytes));
         self.read_bytes -= chunk.bytes;
         self.owed_bytes = self.owed_bytes.saturating_sub(chunk.bytes);
         Some(chunk)
@@ -141,17 +128,11 @@ impl Scanner {
         Ok(self.take_chunk())
     }
 
-    fn due(&self) -> impl Iterator<Item = &Chunk> {
-        self.ready.iter().take_while(|chunk| chunk.slots.end <= self.end)
-    }
-
-    fn out_bytes(&self) -> u64 {
-        self.out.iter().map(|(_, bytes)| bytes).sum()
-    }
-
     fn next_judging(&mut self) -> Option<Task> {
-        let jobs = self.judging.values().filter(|it| it.is_none()).count();
-        let first = self.unjudged.pop_front_if(|_| jobs < JUDGING_JOBS_MAX)?;
+        let ready_rows = || self.ready.iter().map(|chunk| chunk.rows.len()).sum::<usize>();
+        let is_due =
+            |_: &mut _| self.judging.len() < JUDGING_JOBS_MAX && ready_rows() < READY_ROWS_MAX;
+        let first = self.unjudged.pop_front_if(is_due)?;
         self.judging.insert(first.slots.start, None);
         let (mut rows, mut chunks) = (first.rows.len(), vec![first]);
         while let Some(next) = self.unjudged.pop_front_if(|_| rows < JUDGED_ROWS) {

@@ -18,47 +18,22 @@ use crate::values::scaled;
 fn a_census_keeps_no_old_snapshot_and_counts_what_changed_behind_it() {
     // The larger load changes rows faster than a step scans them.
     for (seed, writes_per_step) in (0..8).zip([2, 28].into_iter().cycle()) {
-        let (steps, moved_steps) = count_beside_writes(seed, writes_per_step, u64::MAX);
+        let (steps, moved_steps) = count_beside_writes(seed, writes_per_step);
         // Its count is of one moment, and that is near its end.
         assert!(steps > 40 && moved_steps > steps / 2, "{moved_steps} of {steps} steps");
-        // By default it moves on in a few large rounds.
-        let divisor = scaled().census_growth_divisor;
-        assert!(count_beside_writes(seed, writes_per_step, divisor).1 > 10);
     }
-}
-
-#[test]
-fn a_census_keeps_its_snapshot_while_little_is_written() {
-    let options = Options { census_step_rows: 64, ..scaled() };
-    let mut rig = Rig::new(in_memory(&options).0, options);
-    (0..40).for_each(|it| _ = rig.write((0..25).map(|key| put(it * 25 + key, 1024)).collect()));
-    rig.resume(rig.folder.open().unwrap());
-    let (began, mut steps) = (rig.reader.applied(), 0);
-    while rig.reader.snapshot().live().is_none() {
-        rig.store.flusher.work().unwrap();
-        rig.store.maintainer.work().unwrap();
-        rig.execute(vec![vec![put(steps, 10)]], None);
-        rig.commit(usize::MAX);
-        steps += 1;
-    }
-    assert!(steps > 10);
-    assert_eq!(rig.reader.snapshot().live().unwrap().as_of(), began);
 }
 
 #[test]
 fn a_census_that_writers_outrun_still_ends() {
-    let (steps, _) = count_beside_writes(0, 200, u64::MAX);
+    let (steps, _) = count_beside_writes(0, 200);
     assert!(steps < 400, "{steps} steps");
 }
 
 /// Checks the count of a standby that starts. Returns its steps, and after how many it last moved on.
-fn count_beside_writes(
-    seed: u64,
-    writes_per_step: usize,
-    census_growth_divisor: u64,
-) -> (usize, usize) {
-    let options = Options { census_step_rows: 16, census_growth_divisor, ..scaled() };
-    let mut rng = StdRng::seed_from_u64(seed);
+fn count_beside_writes(seed: u64, writes_per_step: usize) -> (usize, usize) {
+    let (options, mut rng) =
+        (Options { census_step_rows: 16, ..scaled() }, StdRng::seed_from_u64(seed));
     let mut leader = Rig::new(in_memory(&options).0, options.clone());
     let (folder, _, _) = in_memory(&options);
     let mut standby = folder.open().unwrap();

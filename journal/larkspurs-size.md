@@ -131,3 +131,11 @@ The ratio compares the best step of each run. The new build had four steps and t
 - After a rebuild from a trimmed log, a count of a large range still scans it until the recount has passed. At 250 million that would be over two minutes.
 - Reads during a rebuild were not timed on a quiet machine. `scripts/repair --rate N rebuild` does it.
 - A pass over headers looks each key up. With a cold index it can go no faster than the disk's random reads.
+
+## The build that ships
+
+One machine has no real links, and its keepers share one disk. So three questions need ten:
+
+1. With paced credit back, how much do they save against a8e91248 and plain TCP, and where do the 16 ms above the ping go?
+2. Does this build outlive power cuts and partitions there?
+3. With a disk for each keeper, does the check after a start still slow cold writes at 40 million?

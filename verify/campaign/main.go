@@ -67,7 +67,7 @@ func main() {
 	rounds := append(plan(*soakFaults, *shards), stepRounds(*stepFaults, *seed)...)
 	// How many those are depends on the seed, and must not decide the modes of the rest.
 	others := len(rounds)
-	for number, r := range slices.Concat(rounds, valueRounds(), crowdRounds()) {
+	for number, r := range slices.Concat(rounds, valueRounds(), crowdRounds(), custodyRounds(*shards)) {
 		if number >= others {
 			number -= others
 		}
@@ -147,4 +147,9 @@ func summarize(results []result) {
 			part, rounds, failed, sum.Faults, sum.Requests, sum.Saved, sum.Refused, sum.Unknown, sum.AnswerGone, sum.Events, median, slowest)
 	}
 	table.Flush()
+	var all trial.Report
+	for _, r := range results {
+		all.Add(r.report)
+	}
+	fmt.Printf("\nChecked: %d restores, %d erasures, %d lines of the audit trail.\n", all.Restores, all.Erasures, all.Audited)
 }

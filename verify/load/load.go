@@ -172,6 +172,14 @@ func (l *Load) ReadBack(servers []int, patience time.Duration) error {
 	})
 }
 
+// ReadCopy reads every folder ever used from another cluster, outside the history.
+func (l *Load) ReadCopy(server clientv3.KV, patience time.Duration) ([]history.Operation, error) {
+	reader := &Load{servers: []clientv3.KV{server}, began: l.began, lastError: make([]error, 1)}
+	reader.folders.Store(l.folders.Load())
+	err := reader.ReadBack([]int{0}, patience)
+	return reader.History(), err
+}
+
 func (l *Load) sendSteadily(ctx context.Context, t *team, server int, random *rand.Rand, interval time.Duration) {
 	due := time.Now().Add(time.Duration(random.Int64N(int64(interval))))
 	for time.Sleep(time.Until(due)); ctx.Err() == nil; time.Sleep(time.Until(due)) {

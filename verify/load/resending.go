@@ -68,5 +68,8 @@ func (l *Load) isCrowded() bool {
 	return l.resending.Load() >= int64(l.senders)*int64(requestTimeout/senderPatience)
 }
 
+// HasIDs says whether writes are sent again.
+func (l *Load) HasIDs() bool { return l.ids }
+
 // Unanswered is how many writes with ids were left without an outcome. It is complete only after Stop.
 func (l *Load) Unanswered() int { return int(l.unanswered.Load()) }

@@ -22,6 +22,13 @@ func prefix(folder int) string { return fmt.Sprintf("%s%08d/", KeyMark, folder) 
 
 func keyName(folder, key int) string { return fmt.Sprint(prefix(folder), key) }
 
+// Locate finds the folder and the key that a name stands for. A folder's prefix gives history.AllKeys.
+func Locate(name string) (folder, key int, isOurs bool) {
+	key = history.AllKeys
+	found, _ := fmt.Sscanf(name, KeyMark+"%d/%d", &folder, &key)
+	return folder, key, found > 0
+}
+
 // content is incompressible, and mostly 8 KB long.
 func content(value history.Value) []byte {
 	var seed [32]byte

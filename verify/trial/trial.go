@@ -50,6 +50,7 @@ type Trial struct {
 	timeline  []string
 	report    Report
 	abandoned bool
+	verdicts  []func() error
 
 	separatesAll bool // every body is a value
 }
@@ -62,6 +63,7 @@ type Report struct {
 	Events, Watches, Compacted        int             // a watch that fell behind the history counts as compacted
 	Resumptions                       []time.Duration // from a fault within the budget to saved writes
 	Meetings                          []Meeting
+	Restores, Erasures, Audited       int // the last counts lines of the audit trail
 }
 
 // Meeting is a kind of fault that struck during a step of a move.
@@ -78,6 +80,9 @@ func (r *Report) Add(other Report) {
 	r.Events += other.Events
 	r.Watches += other.Watches
 	r.Compacted += other.Compacted
+	r.Restores += other.Restores
+	r.Erasures += other.Erasures
+	r.Audited += other.Audited
 	r.Resumptions = append(r.Resumptions, other.Resumptions...)
 	r.Meetings = append(r.Meetings, other.Meetings...)
 }
@@ -130,6 +135,9 @@ func Run(options Options, script func(*Trial)) (Report, error) {
 	c.Stop()
 	found := errors.Join(history.Check(t.Load.History(), c.Dir), t.panics(), t.leaks(),
 		history.CheckWatches(t.Load.History(), t.Watchers.History()))
+	for _, verdict := range t.verdicts {
+		found = errors.Join(found, verdict())
+	}
 	if found != nil {
 		failure = errors.Join(failure, fmt.Errorf("%s: %w", FinalChecksFailed, found))
 	}
@@ -191,6 +199,9 @@ func (t *Trial) play(shards int, script func(*Trial)) (failure error) {
 
 // Abandon excuses a cluster that is past saving from its return to service and the read-back.
 func (t *Trial) Abandon() { t.abandoned = true }
+
+// Finally adds to the final checks, which run once the history is complete.
+func (t *Trial) Finally(verdict func() error) { t.verdicts = append(t.verdicts, verdict) }
 
 // Must ends the script if there is an error.
 func (t *Trial) Must(err error) {

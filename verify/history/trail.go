@@ -27,7 +27,7 @@ type Trail struct {
 }
 
 // CheckTrail requires each answered put and read once, and none that no client can have made. A
-// server may have lost the last calls of a shard before its next start.
+// server may have lost its last calls before its next start.
 func CheckTrail(operations []Operation, trail Trail) error {
 	recorded, answered := map[Access]int{}, map[Access]int{}
 	for _, access := range trail.Accesses {
@@ -59,10 +59,7 @@ func CheckTrail(operations []Operation, trail Trail) error {
 		}
 	}
 
-	type run struct {
-		server, number int
-		shard          uint64
-	}
+	type run struct{ server, number int }
 	firstLost, lastKept := map[run]Operation{}, map[run]Operation{}
 	for _, o := range operations {
 		if o.Outcome != Answered || o.Returned > trail.Until {
@@ -71,7 +68,7 @@ func CheckTrail(operations []Operation, trail Trail) error {
 		starts := trail.Starts[o.Server]
 		sentIn, _ := slices.BinarySearch(starts, o.Sent)
 		returnedIn, _ := slices.BinarySearch(starts, o.Returned)
-		during := run{o.Server, returnedIn, o.Shard}
+		during := run{o.Server, returnedIn}
 		for _, access := range o.accesses() {
 			// Equal reads cannot be told apart, so if only some are there, none counts as lost or kept.
 			switch lost, hasLost := firstLost[during]; {

@@ -68,3 +68,14 @@ func TestPlantedTrails(t *testing.T) {
 		}
 	}
 }
+
+func TestACrashExcusesOnlyTheEarlierOfEqualReads(t *testing.T) {
+	operations, look := inTurn(read(2), read(2), read(2)), Access{Revision: 2}
+	trail := Trail{Accesses: []Access{look, look}, Starts: map[int][]time.Duration{0: {7}}, Until: time.Hour}
+	if err := CheckTrail(operations, trail); err != nil {
+		t.Error(err)
+	}
+	if trail.Accesses = trail.Accesses[:1]; CheckTrail(operations, trail) == nil {
+		t.Error("a read from after the crash was not missed")
+	}
+}

@@ -60,6 +60,7 @@ func CheckTrail(operations []Operation, trail Trail) error {
 	}
 
 	type run struct{ server, number int }
+	owed := map[Access]int{}
 	firstLost, lastKept := map[run]Operation{}, map[run]Operation{}
 	for _, o := range operations {
 		if o.Outcome != Answered || o.Returned > trail.Until {
@@ -77,7 +78,9 @@ func CheckTrail(operations []Operation, trail Trail) error {
 					lastKept[during] = o
 				}
 			case sentIn == len(starts):
-				return fmt.Errorf("the trail lacks %v, and no crash followed", o)
+				if owed[access]++; owed[access] > recorded[access] {
+					return fmt.Errorf("the trail lacks %v, and no crash followed", o)
+				}
 			case recorded[access] == 0 && (!hasLost || o.Returned < lost.Returned):
 				firstLost[during] = o
 			}

@@ -1,6 +1,6 @@
 # Past the links' saturation
 
-**This design was taken back in 407d83d6,** since [an import failed puts with it](final-checks.md#what-the-full-check-found). d5ae0616 has it whole. The cause [was found later](after-a-cap.md), and lay elsewhere.
+**This design was taken back in 407d83d6,** since [an import failed puts with it](final-checks.md#what-the-full-check-found). The cause [lay elsewhere](after-a-cap.md), and the design [is back](paced-credit-again.md).
 
 On [ten machines](ten-machines.md#speed) an overload cut the rate by a third, and [on one](the-worst-seconds.md) a modest client waited 200 ms beside a flood.
 A crowded machine can show neither. So we ran the real keepers and acceptors in virtual time, with the `larkspur` delays, a cap on each keeper's link, and no limit on CPU.

@@ -27,6 +27,7 @@
 - [the-worst-seconds](../the-worst-seconds.md): bursts, stalls, overloads and failovers at the peak, and sharing a backlog evenly.
 - [past-saturation](../past-saturation.md): why overloaded links lost most of their rate, paced credit, and what limits a jump and a failover.
 - [after-a-cap](../after-a-cap.md): why a full link gave `no leader`, and why refusals outlasted a cap.
+- [paced-credit-again](../paced-credit-again.md): its gain and the tests' margins, and each target for the slowest requests with its figure.
 - [overload](../overload.md): refusing early, and sparing the clients that ask for little.
 - [executor-memory](../executor-memory.md): small commands that write, return or read a great deal.
 - [allocator](../allocator.md): which memory allocator, measured on the whole cluster.

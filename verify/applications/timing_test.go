@@ -59,15 +59,18 @@ func bareSlot(t *testing.T, size int) time.Duration {
 			t.Error(err)
 		}
 	}
-	nodes := httptest.NewTLSServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { store(r.Body) }))
-	defer nodes.Close()
-	nodes.Client().Transport.(*http.Transport).MaxIdleConnsPerHost = 9
+	parts := map[*httptest.Server]int{}
+	for _, part := range []int{1, 1, 3, 3, 3, 3, 3, 3, 3} {
+		node := httptest.NewTLSServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { store(r.Body) }))
+		defer node.Close()
+		parts[node] = part
+	}
 	replicate := func(slot []byte) time.Duration {
 		var all sync.WaitGroup
 		began := time.Now()
-		for _, part := range []int{1, 1, 3, 3, 3, 3, 3, 3, 3} {
+		for node, part := range parts {
 			all.Go(func() {
-				answer, err := nodes.Client().Post(nodes.URL, "", bytes.NewReader(slot[:len(slot)/part]))
+				answer, err := node.Client().Post(node.URL, "", bytes.NewReader(slot[:len(slot)/part]))
 				if err != nil {
 					t.Error(err)
 					return

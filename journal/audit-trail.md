@@ -51,6 +51,21 @@ The median is 2% higher, which is within the noise. The host's CPU over the whol
 
 One run of `scripts/audit-speed /dev/shm 100000 80000 15`: 1.54 million calls took 21 MB, or 13.7 bytes each. One patient was found in 0.24 s, `--verify` took 0.14 s, and printing all took 4.9 s.
 
+### Switched on and off
+
+For a clearer answer, a build of 7187d96c got a switch that made `Book::begin`, `audit_kv` and `ending_of_kv` return at once. `scripts/backup-cost` turned that instead of a backup:
+twelve pairs of 2 s in one cluster on a quiet 32-core VM, at 40,000 writes and 20,000 reads a second. The bounds are the sign test's, at 95%.
+
+| median of twelve turns | without | with | change within a pair |
+|---|--:|--:|--:|
+| The nodes' cores | 17.7 | 16.9 | -4.0%, between -5.1 and +3.2 |
+| Writes' median, ms | 35.6 | 34.8 | -1.4%, between -2.6 and +36 |
+| Writes' p99 | 55.1 | 46.3 | 0%, between -5.7 and +2.4 |
+| Reads' p99 | 37.9 | 35.4 | -1.4%, between -8.0 and +6.2 |
+
+In the first five pairs, four turns of each kind failed over 1% of their writes. They are counted, and three such pairs as ties in p99. We did not find the cause; the folders may still have been growing into memory that the VM had never touched.
+The next cluster there had no such turn. In the last seven pairs, writes' p99 without and with was 47 and 44, 53 and 50, 57 and 45, 45 and 43, 43 and 44, 45 and 47, and 45 and 46 ms. So no cost shows, and it is under 5%.
+
 ## What went wrong
 
 - Pages of over 1 KiB became values, and only `redeal` deals those afresh. So a cluster whose records had all been overwritten could no longer move a share number, and a test waited for ever.

@@ -98,6 +98,49 @@ Times are of whole commands, and include about half a second of starting and end
 Reading the backup is not a restore's limit, as the verifying shows. A load keeps 16 MiB in flight, which is 240 MB/s if a step takes 70 ms. That is the first thing to try.
 S3 and real disks were not timed.
 
+## Ten times the size
+
+7187d96c with its constants made settable, on a quiet 32-core VM, in memory. Each figure is one whole command, with its start.
+
+| a first copy, MB/s | 3.3 GB | 12.3 GB |
+|---|--:|--:|
+| **As it is:** 12 pages of 2 MiB in flight, and one connection to each keeper | 443; 512 | 525 |
+| Each page decoded in a task of its own | 504 | |
+| Keys listed 32,768 at a time, not 8,192 | 529 | |
+| 36 pages in flight | 799 | |
+| 36 pages, in their own tasks | 862 | |
+| And three connections to each keeper | 1,092 | |
+| And the longer listing | 1,092 | 1,293 |
+
+So the limit is the 24 MiB in flight, and the machine is 87% idle. The 443 and the 525 were each the first copy of their size, and had three or four times the kernel's CPU, probably for fresh memory.
+We had guessed that the command's start explained the miss. It explains only a part.
+
+More in flight was not adopted. `import` shares `PAGES_AT_ONCE`, and neither its memory, nor slow links, nor what a faster copy does to the peak's latency had been tested with it.
+
+| into an empty cluster, MB/s | 3.3 GB | 12.3 GB |
+|---|--:|--:|
+| **A restore as it is,** with 64 MiB in flight | 449; 482 | 480 |
+| With 32 MiB | 449 | |
+| With 128 MiB, and twice the connections | 455 | |
+| Puts alone, by `bench --load` | 745; 214 as the VM's first work | 478 |
+
+What is in flight no longer matters. In a restore of 6.8 s the leader's executor was busy for 4.6, and the leader waited for it for 4.2. A put's value is sealed and spread by the keeper that took it.
+A load's values travel to the leader and are sealed under the executor's lock. Treating them like a put's is the next step. It changes a command that keepers send each other, and was not built.
+
+## What following costs
+
+`scripts/backup-cost --dir /dev/shm --pairs 8 --seconds 2` gives one cluster 40,000 writes and 20,000 reads a second, in turns with and without a backup. The bounds are the sign test's, at 95% or more.
+
+| median of eight turns | without | with | change within a pair |
+|---|--:|--:|--:|
+| Writes' median, ms | 35.0 | 37.3 | +7%, between 5 and 16 |
+| Writes' p99 | 44.8 | 50.2 | +15%, between 5 and 28 |
+| Reads' p99 | 34.4 | 38.4 | +12%, between 2 and 21 |
+| The nodes' cores | 17.4 | 18.7 | +7%, between 1 and 15 |
+
+Writes' p99 rose in all eight pairs, and by over 10% in five. So the cost is real, and probably over the aim. The backup shared the 32 cores with the ten nodes and the load, and a copy at that rate takes about one.
+How much would remain on separate machines was not measured.
+
 ## What the checks found
 
 - A model runs the writer's steps in any order, with deaths, gaps, new copies and pruning, and restores every third moment. It found nothing. It and its neighbours catch all nine mutants.

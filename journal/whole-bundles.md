@@ -26,7 +26,7 @@ The check for duplicate keys, the order of the write set and the pages of a watc
 
 ## What other clients feel
 
-`go test ./applications -run Timing -timing -v`, with the `larkspur` delays. All ten nodes shared four cores of a machine with a load of 180, so these are upper bounds. No quiet run was made.
+`go test ./applications -run Timing -timing -v`, with the `larkspur` delays. All ten nodes shared four cores of a machine with a load of 180, so these are upper bounds. A quiet run is [below](#on-a-quiet-machine).
 
 | request | it took, ms | another client's slowest put, ms |
 |---|--:|--:|
@@ -75,3 +75,24 @@ For that the range stays stored until the sweep has passed it. A read at a past 
 The same test on three cores, under a profiler, at a load of over 100, gave other clients 372 to 569 ms beside 32 MiB, and 1,290 ms beside a delete of 200,000.
 The executor had 13% of all samples, and its largest item was copying, with a sixth of that. So no one step can be cured. A lower limit for one revision would bound the delay of deletes,
 but 0.1.0 gave 200,000 keys one revision, and programs may rely on that. Both stay as they were.
+
+## On a quiet machine
+
+The same test with 7187d96c on a quiet 32-core VM, in memory and with all ten nodes on its one disk. *Bare* is those bytes alone: TLS to two receivers, a third each to seven more, and a synced write at all ten.
+A put that is ordered behind them needs about that, and its own 25 to 30 ms. The bare times may include a TLS handshake, which the test now keeps out.
+
+| ms | it took, in memory | another's slowest put | bare | that put, on the disk | bare |
+|---|--:|--:|--:|--:|--:|
+| One put | 30; 27; 25 | 25; 29; 28 | 0 | 27; 25; 30 | 1 |
+| 300 of 1,500 bytes. Real patients have 310 resources on average. | 38; 35; 34 | 27; 26; 27 | 3; 2; 2 | 27; 27; 28 | 4; 4; 3 |
+| 3,000 of them | 154; 99; 104 | 66; 43; 42 | 11; 14; 12 | 74; 35; 33 | 17; 20; 14 |
+| 10,000 of 800 bytes | 292; 228; 191 | 83; 90; 78 | 32; 25; 18 | 138; 91; 72 | 30; 26; 39 |
+| 10,000 in 32 MiB | 519; 542; 522 | 212; 116; 110 | 63; 62; 54 | 185; 170; 183 | 109; 107; 100 |
+| A delete of 10,000 | 98 | 39 | | 44 | |
+| Of 200,000, at one revision | 1,100 | 604 | | 719 | |
+| Of a million, in pieces | 9,591 | 297 | | 230 | |
+
+So most of the second that was seen before came from the crowded machine. For the largest bundle, 25 to 55 ms are ours, and 120 in one first run. That fits executing 10,000 operations in order. A profile showed no step
+that stands out, and nothing was changed. These links have no cap: by arithmetic, the 145 MB that go out for 32 MiB take 0.12 s at 10 Gbit/s, and 1.2 s at 1.
+
+The delay of a delete is ours, at about 3 µs a key. On a crowded machine copying was 22% of the executor's samples, comparing keys 12% and the write set's table 9%. Only a lower limit for one revision would remove most of it.

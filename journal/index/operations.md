@@ -9,7 +9,7 @@
 - [ordinary-infrastructure](../ordinary-infrastructure.md): requests that are not gRPC, a stalled log, `/health`, slow names, and ends of connections.
 - [backups](../backups.md): a client that follows each shard, a copy that needs no history, and a chain of sealed entries.
 - [the-drill](../the-drill.md): the audit trail, `cluster.toml` and erasures in a restore, and large deletes that count whole.
-- [hospital-targets](../hospital-targets.md): each target for backups, erasure, auditing, upgrades and installing, with its figure.
+- [hospital-targets](../hospital-targets.md): each target for backups, erasure, auditing, upgrades, installing and applications, with its figure.
 - [import](../import.md): loading rows with their own revisions through the log, reading old sources quickly, the switch-over, and packages.
 - [rolling-upgrades](../rolling-upgrades.md): a committed protocol, two spoken at once, and a stand-in for the next release.
 - [other-peoples-suites](../other-peoples-suites.md): what the tests of Kubernetes, etcd and three libraries showed, and a first record without `etcdctl`.

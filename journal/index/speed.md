@@ -27,6 +27,7 @@
 - [the-worst-seconds](../the-worst-seconds.md): bursts, stalls, overloads and failovers at the peak, and sharing a backlog evenly.
 - [past-saturation](../past-saturation.md): why overloaded links lost most of their rate, paced credit, and what limits a jump and a failover.
 - [after-a-cap](../after-a-cap.md): why a full link gave `no leader`, and why refusals outlasted a cap.
+- [paced-credit-again](../paced-credit-again.md): its gain and the tests' margins, and each target for the slowest requests with its figure.
 - [overload](../overload.md): refusing early, and sparing the clients that ask for little.
 - [executor-memory](../executor-memory.md): small commands that write, return or read a great deal.
 - [allocator](../allocator.md): which memory allocator, measured on the whole cluster.
@@ -35,6 +36,7 @@
 - [other-traffic](../other-traffic.md): seven loads beside the peak, ranges that are looked up ahead, and what limits one connection.
 - [the-targets-measured](../the-targets-measured.md): d5ae0616 against a8e91248 and etcd, and a disk on which neither build carried the peak.
 - [the-disk-alone](../the-disk-alone.md): why that disk failed, the last build's figures, and each missed target beside its limit.
+- [work-not-done](../work-not-done.md): two changes to the allocator that were not kept, and where the extra bytes and the slower light load come from.
 - [benchmark-threads](../benchmark-threads.md): offering load without blurring its latency.
 - [benchmark-checking](../benchmark-checking.md): checking every answer without keeping a history.
 - [serve-first](../serve-first.md): keepers that serve while they lack values, and a saved list of the live ones.

@@ -36,7 +36,35 @@ Also, a reading job read up to 3 MB of headers, kept 2,048 rows, and left the re
 
 **The aim is missed:** it is three times as fast at 2 million, and the cost is not linear. The figure includes the new executor, and the threads were not timed by themselves.
 
-## What holds it now
+## What holds it
 
-By reading and arithmetic, not by experiment: only one chunk is out at a time, from the executor's lock until its batch is encoded, which is 4 to 6 ms for 4,096 rows. The executor alone would allow 750,000 records a second.
-Two chunks could be out, if their runs took their turns in order. At 20 million a pass is no quicker than an import, which has no chunks, so I suspect the index's one merging thread there. That should be profiled first.
+We read each thread's CPU during a pass, and removed the limits one by one. Each figure is one run on a quiet 32-core VM, and the last three rows ran on a second one.
+They time `blindlog redeal` itself, in records a second. The aim is 840,000.
+
+| build | 1 million | 10 million | cores that judge, at 10 million |
+|---|--:|--:|--:|
+| One chunk out at a time, as today | 368,000, with 74e06714 held to one | [265,000](larkspurs-size.md#three-smaller-changes), earlier | |
+| Two chunks out | 521,000 | | |
+| Three (74e06714) | 602,000 | 295,000 | 4.7 |
+| A job that has ended gives up its place at once (13653e1f) | | 350,000 | 6.3 |
+| That, and blocks that are read once stay out of the cache (4e095fe1) | | 436,000 | 7.9 |
+| 13653e1f with 16 judging jobs, and twice the reading ahead | | 514,000 | 10.7 |
+
+**At a million, the limit is the one chunk,** which is executed and then encoded before the next may go. With three out, the executor takes 1.0 s of 1.66.
+
+**At ten million, it is the lookups.** They take 7 µs a record at a million, and 16 to 21 at ten, where the index has outgrown the cache. A live row lies in the oldest run, so its lookup first asks the filter of
+every newer one, and the pass itself makes those. In a profile on a crowded machine, filters took a fifth of judging, comparing keys an eighth, and reading and copying blocks a quarter. Nearly all of that waits for memory.
+
+So **five times is beyond this design on this machine.** In the quickest run a record cost 31 µs on the leader and 7 on a standby, or 46 for the three keepers. That allows 700,000 a second on 32 cores, and 260,000 on a leader with eight.
+It would take a pass that looks nothing up, such as the last of the options above.
+
+**We had suspected the index's merges.** They take 1.5 to 1.9 cores on each keeper, and the rate followed the judging threads instead.
+In four of the five runs above a million, the lead moved as the pass began, which cost some seconds in at least one. We did not find out why.
+
+## Why none of it shipped
+
+All of it was removed again in b5f424ed. It changes cleaning, and the suites for full disks had not run on it in time. On a keeper with eight cores and a large store it would gain nothing.
+Keeping blocks out of the cache had gone before, in 707aec79: judging took 181 s of CPU with it and without, though its threads waited less.
+
+The overlap passed the tests of `store`, `records` and `keeper`, the simulator's seeds, and eleven passes over 150,000 records on real processes, beside overwrites and deletes and with two leaders killed.
+`TestRedealLetsAShareNumberMove` failed in its one complete run, on a crowded machine: the pass had ended before the second command could join it. We do not know whether the overlap makes that likelier. Its new mutants were never run.

@@ -29,5 +29,5 @@
 - [index-at-size](../index-at-size.md): 250 million keys, merges in parts, and cold lookups.
 - [larkspurs-size](../larkspurs-size.md): each target of size, repair and separate machines with its figure, and a recount that never ended.
 - [counting-ranges](../counting-ranges.md): an exact count at any revision without a scan, the sweep's jumps, and RangeStream.
-- [passes-over-headers](../passes-over-headers.md): judging old rows on several threads.
+- [passes-over-headers](../passes-over-headers.md): judging old rows on several threads, and what holds a pass at each size.
 - [old-data-and-golden-files](../old-data-and-golden-files.md): folders of an earlier release as fixtures, and pinning formats from their source.

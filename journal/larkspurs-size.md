@@ -1,6 +1,6 @@
 # Larkspur's size, target by target
 
-The last runs on ten machines had the pacing of credit, which [was taken back](final-checks.md#what-the-full-check-found). Without it, 1.5 times is missed.
+The table is of [the build that ships](#the-build-that-ships) where it says a3976d89. The sections before that one are of earlier builds.
 
 We held each target for 250 million records, repair and separate machines against the journal. Three gaps had no known cause: a keeper that recounted for five minutes, cold writes below the disk's
 rate, and ten machines at 1.35 times a8e91248. Two things had never been measured: the time left in `status`, and the index's size during a count.
@@ -27,16 +27,16 @@ rate, and ten machines at 1.35 times a8e91248. Two things had never been measure
 | Scrub and `redeal` are paced by their end | Built | Not timed | | |
 | A start waits for no scan | Met | It leads after 1.0 s at 40 million. A store of [250 million](index-at-size.md) opens in 1.7 s | Ten VMs | The check that follows [slows cold writes](#what-is-left) |
 | The index does not swell meanwhile | Met | From 4.1 GB to 4.45 at most | Ten VMs, `du` every 4 s, under writes | |
-| A pass over headers five times as fast | **Missed** | 370,000 to 405,000 records a second at 1 million, and 265,000 at 10. a8e91248 did [168,000](passes-over-headers.md) at 2 | `verify/size`, quiet | The executor takes 1.1 µs a record, which allows 900,000. What else holds it at 10 million was not isolated |
+| A pass over headers five times as fast | **Missed** | 370,000 to 405,000 records a second at 1 million, and 265,000 at 10. a8e91248 did [168,000](passes-over-headers.md) at 2 | `verify/size`, quiet | [One chunk at a time, and at size the lookups](passes-over-headers.md#what-holds-it). At 46 µs of CPU a record, 32 cores allow 700,000 |
 | Deletes free space promptly | Met | 0.1 s at both sizes | [`verify/size`](counting-ranges.md#measured) | |
 | A quiet clinic takes 1.2 times a third | Met | 1.15, 1.13 and 1.10 at 100, 300 and 1,000 inserts a second | `du` of an acceptor over 60, 30 and 20 s | |
 | 250 million keys in 8 GiB | Met | 1.5 GB, without values | [One store](index-at-size.md) | |
 | The peak's rate with a cold index | Met at 40 million small records | All of 40,000 and of 60,000 a second | Ten VMs | Not run again at 250 million |
-| Ten machines at 1.5 times a8e91248 | Just met | 1.52, 1.54 and 1.51 times, or 77 to 88% of plain TCP | Ten VMs | |
-| At half that, within 10 ms of the ping | **Missed** | 16 and 18 ms above it | Ten VMs | Not isolated. The worst keeper lost 19 and 30% of its CPU; with 8%, at 12,000, it was 14 ms |
+| Ten machines at 1.5 times a8e91248 | Met in two runs of three | 1.32, 1.73 and 1.63 times, or 42 to 54% of plain TCP. Quieter VMs gave [1.51 to 1.54](#ten-machines) | Ten VMs, a3976d89 | In the run that missed, one keeper lost 40% of its CPU, and the leader slowed writes for it |
+| At half that, within 10 ms of the ping | **Missed** | 16 and 18 ms above it. a3976d89, at 70 to 90% of its best: 25, 65 and 31 | Ten VMs | [Up to four hops between keepers](#where-the-time-goes), of 3 to 5 ms each. Not shown to be the network's limit |
 | 1% loss refuses nothing | Met | None at 10,000 or 17,000 | [Ten VMs](ten-machines.md#speed) | |
 | Links find their streams | Met | 110 MB/s at 35 ms | [One link](links.md) | |
-| Power cuts and partitions | Met at 4105a232 | None of 198,008 writes lost | [Ten VMs](ten-machines.md#faults) | Those VMs keep unsynced direct writes |
+| Power cuts and partitions | Met for data. The latency after the partition **missed** | None of 283,626 writes lost | [Ten VMs](#faults), a3976d89 | Its cause was not recorded. Those VMs keep unsynced direct writes |
 | Forty machines at 85% of linear | **Missed** | 67% | [Forty VMs](ten-machines.md#forty-machines) | CPU: a forwarded write takes 640 µs, not 300, and the worst keeper lost 44 to 61% |
 | `plan` within 20% | Met but for memory | Within 15%. Memory is up to half too high | [Ten VMs](plan.md) | It counts a full cache, which those loads did not fill |
 
@@ -139,3 +139,56 @@ One machine has no real links, and its keepers share one disk. So three question
 1. With paced credit back, how much do they save against a8e91248 and plain TCP, and where do the 16 ms above the ping go?
 2. Does this build outlive power cuts and partitions there?
 3. With a disk for each keeper, does the check after a start still slow cold writes at 40 million?
+
+The servers were a3976d89's, and the method is [as before](#ten-machines), with four steps for each build. We replaced two starved VMs before the first run, and none after. **These hosts were the most crowded so far.**
+A cell has the three runs. Ping and stolen CPU are the worst keeper's. No answer was wrong.
+
+| | offered | saved | median, ms | ping, ms | stolen, % |
+|---|--:|---|---|---|---|
+| a8e91248 | 15,000 | 14,300; 7,300; 10,000 | 126; refusals; 893 | 27; 31; 30 | 26; 36; 23 |
+| | 19,000 | 14,900; 9,100; 12,700 | 406; refusals; 490 | 39; 36; 35 | 16; 36; 14 |
+| | 23,000 | **16,200; 9,500; 12,900** | 401; refusals; 600 | 35; 37; 34 | 26; 31; 19 |
+| | 28,000 | 15,100; 9,000; 11,000 | 608; refusals; refusals | 35; 38; 30 | 33; 29; 36 |
+| a3976d89 | 15,000 | all; all but 50; all | 46; 92; 55 | 21; 27; 24 | 13; 29; 19 |
+| | 22,000 | 19,400; 15,400; **21,100** | 56; 127; 46 | 33; 31; 27 | 40; 38; 24 |
+| | 30,000 | **21,400**; 12,800; 20,600 | 139; refusals; 248 | 37; 31; 27 | 43; 35; 23 |
+| | 38,000 | 20,000; **16,400**; 9,500 | 1,292; refusals; refusals | 36; 26; 29 | 42; 23; 31 |
+| Plain TCP | 30,000 | all | | 34; 35; 40 | 16; 16; 33 |
+| | 40,000 | all; **39,200**; 34,500 | | 33; 35; 61 | 17; 19; 40 |
+| | 50,000 | **46,000**; 37,900; **39,100** | | 44; 85; 84 | 18; 41; 38 |
+
+Plain TCP's figure is the sum over its flows, none of which waits for another. A cluster goes at the pace of its slowest keeper: in each run the leader slowed writes for keeper-3.
+**Far past saturation it can still save much less than its best.** The 9,500 was under that throttle.
+
+### Where the time goes
+
+Means in ms, from `slot_stage_seconds` and `request_seconds`, at 15,000 writes a second. That was meant as half of the best rate, and on these VMs was more.
+
+| | first run | third run |
+|---|--:|--:|
+| The leader's ping to provider-b | 21.7 | 22.6 |
+| From proposal until a standby has the slot. The leader's own sync, beside it, takes 2 | 9.9 | 7.7 |
+| From there to the commit, beyond the ping | 4.4 | 6.5 |
+| Applying | 0.9 | 0.7 |
+| The rest at the leader: gathering a batch, executing and answering | 5.1 | 4.2 |
+| **A write at the leader** | 42.0 | 41.7 |
+| More at a standby, to pass it on and hear back | 6.4; 6.4 | 5.2; 12.6 |
+
+So half or more of the excess is round trips between keepers: one before shares may leave, and another for the two writes in three that arrive at a standby. Disks are no part of it: a write and its sync took about 1 ms.
+We did not ping between keepers under load, so we cannot say how much of those trips is the tunnel's. At 1,000 writes a second they took 4.4 ms and 2 to 3, and the leader's rest 2.8, which is 10 already.
+The target would need shares to leave before a standby has the slot, which is a change of protocol. In the second run the leader lost 29% of its CPU, and its first trip took 21 ms.
+
+### Faults
+
+One run of `verify/machines -rate 3000 -cold 20000`, in which every node compacted in over half of the seconds. Of 681,963 requests none got a wrong answer, and every record was read back from every keeper.
+
+| fault | result |
+|---|---|
+| All acceptors lose power | Every keeper saves writes 1.5 s after their start |
+| All keepers | 1.1 s |
+| All ten | 1.5 s |
+| All ten, and two acceptors stay down | 1.6 s |
+| Site-a is cut off for 12 s | **Missed: the usual latency after 13.5 s,** where 2 are promised |
+
+Nothing failed from half a second after the heal. Medians had been 35 to 38 ms, and were 33 to 56 after a second. But after 2.5, 9.5 and 13 s all three rose to 58 to 68 for half a second, and the check allows 1.5 times the usual.
+One keeper passed that in four more half seconds. That all rose together suggests a starved leader or acceptor, and the new leader was keeper-3. We had not recorded stolen CPU in this run, and did not repeat it.

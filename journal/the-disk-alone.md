@@ -55,7 +55,7 @@ Cleaning ahead, the journal and filling files from a donor may each add some. We
 
 ## The last build against a8e91248
 
-`scripts/performance`, part by part with `--print`, made [the page](../docs/performance.md). The ten minutes had a cluster of their own, which gave the peak a fourth short run.
+`scripts/performance`, part by part with `--print`, made [the page](../docs/performance.md), whose rows in memory have since been [replaced](work-not-done.md#the-last-build-against-a8e91248). The ten minutes had a cluster of their own, which gave the peak a fourth short run.
 **The host took CPU during b2fa8a08's second and third runs:** the VM's cores waited 364 and 83 s in all, and 1 and 11 in a8e91248's shorter runs. A run of 3 s can save more than was offered, from the warm-up's backlog.
 
 | | a8e91248 | b2fa8a08 |
@@ -76,15 +76,16 @@ Cleaning ahead, the journal and filling files from a donor may each add some. We
 ## The targets that are missed
 
 Two are met. The busiest keeper sends 1.64 bytes for each saved, where a8e91248 sent 3.49 (one run of `scripts/cost`). A keeper took at most 2,040 MiB at the peak, and an acceptor 100.
+Figures marked † are of [ac1c1b17](work-not-done.md#the-last-build-against-a8e91248). The others are of the builds above.
 
 | target | figure | measured limit |
 |---|---|---|
-| The peak holds for ten minutes over 700,000 records | 32,600 saved, and 12% failed. Short runs missed with the Go client too. | **The disk:** alone, in that rhythm, its p99 was 13 to 22 s on that VM. Over 200,000 records p99 is 82 ms and the disk alone has 3: for that miss there is **none**. |
+| The peak holds for ten minutes over 700,000 records | 32,600 saved, and 12% failed. Short runs missed with the Go client too. | **The disk:** alone, in that rhythm, its p99 was 13 to 22 s on that VM. Over 200,000 records p99 is 82 ms (73 to 79 for 8 s †) and the disk alone has 3: for that miss there is **none**. |
 | The same with the leader on the disk | 24,600 to 33,200 saved | The same disk, with more to write. It was not probed at that rate. |
-| 100,000 a second in memory, and twice a8e91248's most | 40,000 held in two runs of three. The most is 1.0 to 1.2 times. | **None that rules it out.** The program fills the cores. Moving the bytes alone would hold [an estimated 105,000 to 120,000](the-limit-of-one-machine.md#the-roofline). |
-| No ordered stage over 70% busy | 74 to 77% from 60,000 on | **None** |
-| Half the CPU at the peak, and a third at 1,000 | 1.0 to 1.2 times, and 0.95 | **None.** AES, TCP and files alone take 63 to 74 µs, of 361 to 402. |
-| A median of 28 ms at the peak | 36 to 40 in memory, without the reads | **None.** The delays alone are 20 to 23 ms. |
+| 100,000 a second in memory, and twice a8e91248's most | 50,000 held in three runs of three, and 60,000 in none. The most is 1.15 to 1.2 times. † | **None that rules it out.** The program fills the cores. Moving the bytes alone would hold [an estimated 105,000 to 120,000](the-limit-of-one-machine.md#the-roofline). |
+| No ordered stage over 70% busy | 64 to 66% at 50,000, and 71 to 75% at 60,000 † | **None** |
+| Half the CPU at the peak, and a third at 1,000 | 1.0 to 1.2 times. At 1,000 it is 0.55, or 0.8 to 0.9 while it cleans ahead. † | **None.** AES, TCP and files alone take 63 to 74 µs, of 362 to 372 in memory. |
+| A median of 28 ms at the peak | 47 to 48 over 200,000 records. In memory and without the reads, 35 to 36. † | **None.** The delays alone are 20 to 23 ms. |
 | On one disk, twice the rate that a8e91248 holds | 10,000 held in one run of three, and by a8e91248 in none | **The disk, in part.** Ten nodes keep 15 GB, and a write takes 80 KB, so its slow rate allows 7,000. Its quick rate allows about 20,000. |
 | Inserts at 80% of the disk alone | 580 to 770 MB/s | **The disk:** 1,470 to 1,880 for a second, and 460 to 590 after 14 GB. So it is missed by the first measure, and met by the second. |
 | A burst costs no more than inserts | Met in one run of three | **None** is shown. The disk's spread hides any difference. |

@@ -13,7 +13,7 @@ So the parts are only a guide to those at the peak. They overlap.
 | | % of all nodes' CPU | could go |
 |---|--:|---|
 | Compaction's copying | 12.7 | 0.4, a second checksum. The kernel's reads and writes are 9. |
-| Reading and writing sockets | 10.6 | |
+| Reading and writing sockets | 10.7 | |
 | The allocator | 7.6 | See below |
 | Copies in user space | 7.2 | Half are rustls's, and would need [our own TLS records](the-cost-of-a-slot.md#what-was-not-built). |
 | Saving and merging the index | 3.0 | |
@@ -63,7 +63,34 @@ Neither was switched off to prove it. This explains 0.08 of the 0.11 to 0.14 tha
 ## The light load
 
 [Fewer slots](the-cost-of-a-slot.md#what-was-not-built) cost about 1.5 ms by design: a batch gathers for an eighth of a commit's time, and there are 335 a second where there were 830.
-`scripts/performance` also offers 1,000 writes/s straight after its load, when only the new build [cleans ahead](cleaning-in-the-troughs.md).
+`scripts/performance` also offers 1,000 writes/s straight after its load, when only the new build [cleans ahead](cleaning-in-the-troughs.md). That takes 1.2 of its 3.1 cores, as the next table shows.
+
+## The last build against a8e91248
+
+A quiet 32-core VM, the builds in turn, 200,000 records, by the steps of `scripts/performance`. Runs took 3 s in memory and 8 s on the disk. The host took little: the cores waited 2 to 15 s in all for each build's turn.
+Times are in ms, rounded up. No answer was wrong.
+
+| | a8e91248 | ac1c1b17 |
+|---|--:|--:|
+| In memory, 1,000 a second straight after the load: median | 27; 26; 26 | 28; 28; 28 |
+| µs a write | 3,729; 3,421; 3,602 | 3,112; 3,129; 3,038 |
+| 1,000 after a pause of 10 s: median | 26; 26; 26 | 27; 28; 27 |
+| µs a write | 3,472; 3,332; 3,456 | 1,905; 1,906; 1,868 |
+| 40,000: median | 40; 40; 41 | 35; 36; 36 |
+| p99 | 58; 58; 57 | 49; 48; 48 |
+| µs a write | 352; 331; 338 | **362; 367; 372** |
+| 50,000: median | 55; 42; 43 | 36; 37; 36 |
+| p99 | 104; 60; 63 | 48; 49; 47 |
+| µs a write | 360; 359; 363 | 363; 371; 357 |
+| 60,000: p99 | failures in each | 61; 76; 80 |
+| Thousands saved of 60,000 | 48.9; 57.6; 54.9 | 60; 59.9; 59.8 |
+| Of 80,000 | not run; 55.1; 53 | 56.4; 66.2; 63.1 |
+| The peak with its reads, acceptors on the disk: median | 55; 64; 71 | 48; 48; 47 |
+| p99 | 78; 98; 122 | 79; 73; 78 |
+| Reads' p99 | 42; 43; 48 | **48; 47; 47** |
+| µs a write | 446; 430; 456 | **495; 503; 501** |
+
+On another VM b2fa8a08 saved up to 70,400 and a8e91248 up to 59,500. The ratio is about the same, so we take the lower limit here to be the VM's.
 
 ## Wrong guess
 

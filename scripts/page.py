@@ -101,6 +101,7 @@ def ladders(runs: list[Run]) -> str:
 def text(runs: list[Run]) -> str:
     machines = [run.notes for run in runs if run.part == "machine"]
     commit, cores = machines[0][:2]
+    memory_commit = next(run.notes[0] for run in runs if run.part == "memory")
     floor_us, new_mb, over_mb = ([float(notes[at]) for notes in machines] for at in [2, 3, 4])
     new_wait, over_wait = ([float(run.notes[at]) for run in runs if run.part == "floor"] for at in [0, 1])
     peak, memory = rows_of(runs, "peak", "hold") + rows_of(runs, "peak", "peak"), rows_of(runs, "memory", "zipf")
@@ -115,7 +116,7 @@ def text(runs: list[Run]) -> str:
     return f"""\
 # Performance
 
-`scripts/performance` measured {commit} and made this page from [every run](performance/runs.txt). **All runs are of that commit,** and later changes were not measured.
+`scripts/performance` made this page from [every run](performance/runs.txt). **The runs with every folder in memory are of {memory_commit}, and all others of {commit}.** Later changes are not in them.
 `scripts/measure` tries one load, and `scripts/cost` says where its time goes.
 [The journal](../journal/other-traffic.md) says what limits each load, and has runs on other VMs. Figures that involve the disk differ widely between VMs and between runs.
 

@@ -35,8 +35,8 @@
 - [real-traffic](../real-traffic.md): measuring a loaded store on a real disk, with two generators, and what limits each figure.
 - [other-traffic](../other-traffic.md): seven loads beside the peak, ranges that are looked up ahead, and what limits one connection.
 - [the-targets-measured](../the-targets-measured.md): d5ae0616 against a8e91248 and etcd, and a disk on which neither build carried the peak.
-- [the-disk-alone](../the-disk-alone.md): why that disk failed, the last build's figures, and each missed target beside its limit.
-- [work-not-done](../work-not-done.md): two changes to the allocator that were not kept, and where the extra bytes and the slower light load come from.
+- [the-disk-alone](../the-disk-alone.md): why that disk failed, and each missed target beside its limit.
+- [work-not-done](../work-not-done.md): two changes to the allocator that were not kept, where the extra bytes and the slower light load come from, and the last figures.
 - [benchmark-threads](../benchmark-threads.md): offering load without blurring its latency.
 - [benchmark-checking](../benchmark-checking.md): checking every answer without keeping a history.
 - [serve-first](../serve-first.md): keepers that serve while they lack values, and a saved list of the live ones.

@@ -25,13 +25,13 @@ rate, and ten machines at 1.35 times a8e91248. Two things had never been measure
 | 80% of a link | Met | 85% of 500 Mbit/s for a keeper | [Ten VMs](plan.md) | |
 | `status` shows the time left | Met | Within 2 s throughout a keeper's refill of 23 s, and an acceptor's of 24 | A pace of 20 MiB/s, asked every 2 s | |
 | Scrub and `redeal` are paced by their end | Built | Not timed | | |
-| A start waits for no scan | Met | It leads after 1.0 s at 40 million. A store of [250 million](index-at-size.md) opens in 1.7 s | Ten VMs | The check that follows [slows cold writes](#what-is-left) |
+| A start waits for no scan | Met | It leads after 1.0 s at 40 million. A store of [250 million](index-at-size.md) opens in 1.7 s | Ten VMs | The check that follows [slows cold writes](#the-check-after-a-start) to 26,000 to 28,000 a second, for over a minute |
 | The index does not swell meanwhile | Met | From 4.1 GB to 4.45 at most | Ten VMs, `du` every 4 s, under writes | |
 | A pass over headers five times as fast | **Missed** | 370,000 to 405,000 records a second at 1 million, and 265,000 at 10. a8e91248 did [168,000](passes-over-headers.md) at 2 | `verify/size`, quiet | [One chunk at a time, and at size the lookups](passes-over-headers.md#what-holds-it). At 46 µs of CPU a record, 32 cores allow 700,000 |
 | Deletes free space promptly | Met | 0.1 s at both sizes | [`verify/size`](counting-ranges.md#measured) | |
 | A quiet clinic takes 1.2 times a third | Met | 1.15, 1.13 and 1.10 at 100, 300 and 1,000 inserts a second | `du` of an acceptor over 60, 30 and 20 s | |
 | 250 million keys in 8 GiB | Met | 1.5 GB, without values | [One store](index-at-size.md) | |
-| The peak's rate with a cold index | Met at 40 million small records | All of 40,000 and of 60,000 a second | Ten VMs | Not run again at 250 million |
+| The peak's rate with a cold index | Met at 40 million small records | All of 40,000 and of 60,000 a second | Ten VMs, 4817236f | Not run again at 250 million |
 | Ten machines at 1.5 times a8e91248 | Met in two runs of three | 1.32, 1.73 and 1.63 times, or 42 to 54% of plain TCP. Quieter VMs gave [1.51 to 1.54](#ten-machines) | Ten VMs, a3976d89 | In the run that missed, one keeper lost 40% of its CPU, and the leader slowed writes for it |
 | At half that, within 10 ms of the ping | **Missed** | 16 and 18 ms above it. a3976d89, at 70 to 90% of its best: 25, 65 and 31 | Ten VMs | [Up to four hops between keepers](#where-the-time-goes), of 3 to 5 ms each. Not shown to be the network's limit |
 | 1% loss refuses nothing | Met | None at 10,000 or 17,000 | [Ten VMs](ten-machines.md#speed) | |
@@ -127,7 +127,7 @@ The ratio compares the best step of each run. The new build had four steps and t
 ## What is left
 
 - **At 22,000 all three runs refused 4 to 18%,** and saved no more than a8e91248. Each time one keeper lost a third of its CPU, and in the log that we read the leader had slowed writes for it. We did not show that to be the only cause.
-- **The check after a start competes with cold writes.** At 40 million it took 65 s, while ad8dbba0 saved 16,000 to 28,000 a second. It takes half of the cores, and has no pace. That was not run again with overlapping runs.
+- **The check after a start competes with cold writes.** At 40 million it took 65 s, while ad8dbba0 saved 16,000 to 28,000 a second. It takes half of the cores, and has no pace. It [still holds](#the-check-after-a-start).
 - After a rebuild from a trimmed log, a count of a large range still scans it until the recount has passed. At 250 million that would be over two minutes.
 - Reads during a rebuild were not timed on a quiet machine. `scripts/repair --rate N rebuild` does it.
 - A pass over headers looks each key up. With a cold index it can go no faster than the disk's random reads.
@@ -192,3 +192,29 @@ One run of `verify/machines -rate 3000 -cold 20000`, in which every node compact
 
 Nothing failed from half a second after the heal. Medians had been 35 to 38 ms, and were 33 to 56 after a second. But after 2.5, 9.5 and 13 s all three rose to 58 to 68 for half a second, and the check allows 1.5 times the usual.
 One keeper passed that in four more half seconds. That all rose together suggests a starved leader or acceptor, and the new leader was keeper-3. We had not recorded stolen CPU in this run, and did not repeat it.
+
+### The check after a start
+
+It still slows cold writes. The keepers of 40 million records were restarted, [kept cold as before](#cold-writes), and offered 40,000 writes a second for a minute. The two builds ran in turn, twice.
+
+**We had blamed its threads, and meant to give it a pace.** But the census also looks up every key that is written behind its scan. That grows with the clients' rate and with the part that is scanned, so a slower scan makes more lookups in all.
+b737da4f instead keeps its snapshot, and looks nothing up, until the folder has grown by a sixteenth of the live bytes.
+
+| | saved a second | the check ended after | the index grew by at most |
+|---|---|---|---|
+| a3976d89, which ships | 28,100; 25,700 | Over 68 s, on every keeper | 15% |
+| With b737da4f, and without paced credit | 30,300; 38,800 | 33 to 49 s on standbys. On the leader over 68, and 60 | 27% |
+
+Once the leader's check had ended there was too little of the run left to time, so these VMs' rate without any check is not known. There were also three runs with 12 million, on a quiet VM with one disk and eight cores for each keeper.
+Only the leader's index was kept cold, for 28 s.
+
+| | saved a second | the leader's check ended after | p99 of each second, ms |
+|---|--:|---|---|
+| Moving on at every step, as shipped | 39,000 | Over 28 s | Rising from 74 to 954 |
+| The same on one thread | 39,900 | Over 28 s, as did the standbys' | 56 to 168 |
+| b737da4f | 38,700 | 13 s | 55 to 123 meanwhile. Four seconds later, 36,000 writes were refused, and we do not know why |
+
+So fewer threads spare the clients, and keeping the snapshot ends the check sooner. **Neither shipped.** No cleaning begins before the check ends, and one thread prolongs it by an amount that we did not measure.
+b737da4f helped clearly in only one of its two large runs, and keeps more on the disk. It was removed in b5f424ed, since the suites for full disks had not run on it.
+
+These ten VMs and their two generators took 23 core-hours.

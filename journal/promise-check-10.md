@@ -2,7 +2,29 @@
 
 An independent check of 7187d96c and of the changes after it. The tester wrote none of the product's code.
 
-**No write was lost or doubled, and no answer was wrong. But only a part of the campaign was run:** the machine was shared, and slow.
+**No write was lost or doubled, and no answer was wrong. But five scenarios of the promise check failed, and only a small part of the campaign was run.**
+The machine was shared and slow, and we ran too much on it at once.
+
+## The promise check, at ebf8e997
+
+All 121 scenarios ran with seed 29100 and a8e91248 as the earlier release, 16 at a time on 28 cores, at a load average of about 300. 112 held, four were too starved to be judged, and five failed.
+Those four (`heal`, `json-failovers-shards`, `full-acceptors`, `rolling-shards`) then held on four cores each. In the second, connections had kept timing out for four minutes, which resembles SL9.
+
+| scenario | broke | cause | on four cores |
+|---|---|---|---|
+| `backup-disk` | B1 | **The product.** `backup --follow` outlasts a full disk only once it is following, and these began on one. The backup stayed whole, and restored everything. | Not run |
+| `backup-gaps-shards` | W2 | **The product.** One watch reached the emptied cluster in mid-restore, and was cancelled with `the cluster is being filled`. | Held |
+| `abandon-killed` | L1, and so L2, O8 and B1 | **The harness.** `quiesce` does not stop its Compact. One reached the cluster 0.4 s after that had begun anew on empty disks, and was rightly told `future revision`. | Not run |
+| `upkeep` | O7 | The harness kills `site-key change` after 2 s, and hands out the bundles. The command had committed but not yet saved its files, so the keepers got no key. The next try ended the change. | Held |
+| `moves` | H4 | A rebalance had made three of four moves in its 90 s. The median write took 1.9 s. | Held, in 60 s and not 505 |
+
+None is fixed, and no scenario was changed. The first two are in the [known issues](../docs/known-issues.md), and a pass does not clear the second, which is a race.
+For the first we guessed that a power cut had brought back the file that filled the disk, and synced its removal. It failed again, since the disk can also fill before the first write, so we took that back.
+
+## The campaign, at ebf8e997
+
+With `-ids -seed 94`, 10 of the 125 rounds ran to their end, and all passed, with 178 faults and 734,688 requests:
+`zones/0`, `beyond-budget/0`, `soak/0` to `/2`, `liars/0`, `values-overload/0`, `crowd-leader/0`, `crowd-outcomes/0` and `crowd-slow-link/0`. We stopped others midway, to free the cores.
 
 ## Backups, erasure and the audit trail in the campaign
 
@@ -19,6 +41,9 @@ Six rounds now do that (`verify/custody`), which makes 131 without shards and 14
 
 `TestPlantedCopies` and `TestPlantedTrails` give the checkers six wrong copies and seven wrong trails.
 
+All six have passed without ids or shards (seed 1), and with ids and four shards (seed 95). The last of those was `trail/1` at ebf8e997, on six cores. On two it had failed as `nesting/0` did below,
+at 27 requests a second, with the value left only in one trimmed file that awaited reuse.
+
 They leave out: whether a restore has one revision across folders; the last second of a backup that follows, since a plain run ends it; sealed values and shares on disks after an erasure; deletes and comparisons in the trail.
 
 The secrecy audit already erases a patient and reads the trail while providers record, and searches for those keys. It takes no backup. The backup's files are searched in `verify/backup`, and now here.
@@ -32,7 +57,7 @@ Three mistakes of ours:
 
 ## The campaign with four shards, at 7187d96c
 
-With `-ids -seed 95 -shards 4`, six rounds at a time on 16 cores, at a load average of 200 to 400. A round took over 1,000 core-seconds, so we ran 20 of the 143.
+With `-ids -seed 95 -shards 4`, six rounds at a time on 16 cores, at a load average of 200 to 400. A round took about 1,000 core-seconds, so we ran 20 of the 143.
 
 | rounds | passed | faults | requests | unknown writes |
 |---|--:|--:|--:|--:|
@@ -41,6 +66,7 @@ With `-ids -seed 95 -shards 4`, six rounds at a time on 16 cores, at a load aver
 
 **`nesting/0` failed:** a deleted value was still in the keepers' files after 90 s. Cleaning is paced by writes, and the round got 31 requests a second through, where it aims at 1,000.
 Cleaning was not stuck. All four shards had trimmed over 1,200 slots, and the segment in question had been cut from slot 1,082 to 1,281 five seconds before the end.
+At ebf8e997 it passed unchanged on four cores, with 49 faults and 66,038 requests.
 
 We abandoned two earlier starts before any round had ended: one at a load average of 340, and one because nine clusters saturated the disk. The rounds above had their folders in memory.
 
@@ -55,3 +81,12 @@ We abandoned two earlier starts before any round had ended: one at a load averag
 | a3976d89 | Paced credit | It only orders and delays writes that have not been sent, so it cannot lose one. One story is added, and the changed tests are as strict. |
 | a37a8802 | `TestAnOverloadedSlowLinkStillSavesWrites` gets four cores for two. | **Looser.** We asked for a run with the nodes alone on two cores, and it still collapsed, so the fault is the product's (SL9). Undone by ac1c1b17. |
 | 74e06714 | The chunks of a pass overlap. | By reading, no dead row can return. It was taken back before it landed. |
+
+## Not run
+
+115 rounds without shards, and 123 with four. That includes all of `pairs` and `steps`, and nearly all of `values` and `liars`.
+
+Crowding does not pay. `trail/1` took 89 s on six cores of a nearly idle machine, and got through 4 of its faults in 319 s on two of a full one. Give each round four cores:
+
+    go -C verify run ./campaign -ids -seed 94 -parallel 8
+    go -C verify run ./campaign -ids -seed 95 -shards 4 -parallel 6

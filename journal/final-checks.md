@@ -53,8 +53,30 @@ Those added since were seen caught one by one. A mutant now names its test, and 
 182,000 new seeds passed, from 100,000,000 on: 36,000 at 28b0c55b and the rest at e469c044. Six in ten had liars, two moves and two ids. None had both moves and ids.
 With the 112,300 before, the rule of six votes has had its 200,000. **The million was not run.** It takes about 30 core-hours.
 
-Of the model's long searches only `--liars 1 --restarts 1 --aided` ended, and passed. Seven acceptors with `--liars 2 --trims 1 --aided` had not ended after 25 minutes.
+4,000 more passed with the new rule for ids, and 47,500 at 7187d96c, from 100,200,000 and 101,000,000 on. Of those last, 26,000 had liars, 13,500 ids and 6,500 moves.
+Paced credit [came back after them](paced-credit-again.md).
+
+The model's long searches, at 7187d96c. `paxos` has not changed since. *Seven* stands for `--acceptors 7 --threshold 3 --prepare-quorum 5 --accept-quorum 5`.
+
+| flags | states | result |
+|---|--:|---|
+| *seven* `--liars 2` | 978,818 | Nothing broken |
+| *seven* `--aided --lone-terms 1` | 2,829,542 | Nothing broken |
+| `--liars 1 --terms 3` | 1,773,215 | Nothing broken |
+| `--liars 1 --lone-terms 2` | 307,018 | Nothing broken |
+| `--liars 1 --restarts 1 --aided` | 5,960,537 | Nothing broken |
+| `--spares 1 --steps 3 --terms 1 --lone-terms 1` | 171,524 | Nothing broken |
+| `--spares 1 --steps 3 --terms 1 --restores 1` | 575,485 | Nothing broken |
+| `--restores 1 --terms 1 --repairs 1 --restarts 1 --lone-terms 1` | | **Recovery can wait,** [as at a8e91248](bugs/a-wiped-latecomer.md#the-cost-as-the-model-sees-it). Every other property holds. |
+| *seven* `--spares 1 --steps 3 --terms 1 --liars 2` | | Stopped before its end |
+| *seven* `--liars 2 --trims 1 --aided` | | Not run. On an earlier build it had not ended after 25 minutes. |
+
+## Too much on one machine
+
+We then ran `./check`, the campaign, the seeds and five builds side by side, at a load average of up to 500. That did bring out [two faults of tests](tests-that-failed-now-and-then.md#a-client-that-never-closed), one of which would have hung CI.
+But starved rounds cost more CPU and prove less, so none of the long runs ended. They need a machine to themselves, one after another.
 
 ## Not run
 
-The whole promise check and the campaign on the last build: [the eighth check](promise-check-8.md) has what ran before. The ten-minute peak. Timings of the last build, without what was taken back.
+Most of the campaign: [the tenth check](promise-check-10.md) has what ran, and the five scenarios of the promise check that failed. The whole list of mutants since e469c044. The ten-minute peak on the last build.
+The README's commands in a fresh clone of the last build.

@@ -76,6 +76,12 @@ The model's long searches, at 7187d96c. `paxos` has not changed since. *Seven* s
 We then ran `./check`, the campaign, the seeds and five builds side by side, at a load average of up to 500. That did bring out [two faults of tests](tests-that-failed-now-and-then.md#a-client-that-never-closed), one of which would have hung CI.
 But starved rounds cost more CPU and prove less, so none of the long runs ended. They need a machine to themselves, one after another.
 
+## The last full check
+
+At b7e00fdd, `TestAStandbyFullOfDeadValuesKeepsToItsQuota` failed: the standby held 128 MiB of values, where its quota and reserve allow 126.
+Its folder still had 65 MiB from before it was killed. In six seconds it had stored the log that overwrites those, and freed almost none. The machine spent a fifth of its time waiting for the disk.
+We did not find whether applying or cleaning was behind. **It is not fixed,** and the test is unchanged.
+
 ## Not run
 
 Most of the campaign: [the tenth check](promise-check-10.md) has what ran, and the five scenarios of the promise check that failed. The whole list of mutants since e469c044. The ten-minute peak on the last build.

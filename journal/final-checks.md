@@ -78,9 +78,21 @@ But starved rounds cost more CPU and prove less, so none of the long runs ended.
 
 ## The last full check
 
-At b7e00fdd, `TestAStandbyFullOfDeadValuesKeepsToItsQuota` failed: the standby held 128 MiB of values, where its quota and reserve allow 126.
+**`./check` at b7e00fdd failed four tests.** It had the VM to itself, but that VM was slow: 45 minutes with nothing to build, where d3f333aa had taken 36 on another and passed all four.
+
+`TestAStandbyFullOfDeadValuesKeepsToItsQuota` failed: the standby held 128 MiB of values, where its quota and reserve allow 126.
 Its folder still had 65 MiB from before it was killed. In six seconds it had stored the log that overwrites those, and freed almost none. The machine spent a fifth of its time waiting for the disk.
 We did not find whether applying or cleaning was behind. **It is not fixed,** and the test is unchanged.
+
+The other three judge times and rates. To see whether paced credit was the cause, we ran them twice with and twice without it, side by side on eight cores each. They are unfixed and unchanged too.
+
+| test | in the full check | failures at 7187d96c | at b7e00fdd |
+|---|---|--:|--:|
+| `TestAnOverloadedSlowLinkStillSavesWrites` | At ten times the load it saved 15 writes a second, and needs 109 ([SL9](bugs/an-overload-without-cpu.md)). | 2 of 2 | 2 of 2 |
+| `TestAnOverloadOfTheSlowestDisksSavesMostOfWhatItCould` | It saved 69%, and needs 70. Five puts failed when their connection was reset. | 1 of 2 | 1 of 2 |
+| `TestSlowLeaderIsReplacedByTheHealthyStandby` | Three cases took 3.04, 3.04 and 4.17 s. | 2 of 2 | 2 of 2 |
+
+So they fail without pacing too. Two runs cannot show whether it makes them more or less likely.
 
 ## Not run
 

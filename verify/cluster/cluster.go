@@ -30,6 +30,7 @@ type Options struct {
 	WAN     bool           // the delays of the larkspur profile
 	AsInit  bool           // the limits and partitions that `blindlog init` writes
 	Tuning  map[string]any // keys of cluster.toml's [tuning] table
+	Cores   int            // if not zero, the nodes share only this many of the test's cores
 
 	Shards         int  // one if zero
 	PartitionDepth int  // needs shards
@@ -150,7 +151,7 @@ func (c *Cluster) boot(options Options) (err error) {
 	if err := c.configure(options); err != nil {
 		return err
 	}
-	if err := errors.Join(c.Nodes.Wipe(), c.ForgetBeginning(), c.Nodes.Start()); err != nil {
+	if err := errors.Join(c.Nodes.Wipe(), c.ForgetBeginning(), c.Nodes.confine(options.Cores), c.Nodes.Start()); err != nil {
 		return err
 	}
 	return c.AwaitHealthy()

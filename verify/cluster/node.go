@@ -35,6 +35,7 @@ type Node struct {
 	command []string // its arguments, if not those of `serve`
 
 	dir     string
+	cores   []int
 	uplink  uplink
 	process *os.Process
 	exited  chan struct{}
@@ -89,6 +90,7 @@ func (n *Node) start() error {
 	if n.Plot != "" {
 		serve = exec.Command(LiarBinary(), "--config", n.config(), "--node", n.Name, "--plot", n.Plot)
 	}
+	serve = onCores(n.cores, serve)
 	serve.Dir, serve.Env = n.WorkingDirectory, append(os.Environ(), n.Env...)
 	serve.Stdout, serve.Stderr = log, log
 	serve.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

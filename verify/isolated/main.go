@@ -19,6 +19,7 @@ import (
 	"strings"
 	"time"
 
+	"blindlog/verify/cluster"
 	"blindlog/verify/isolated/list"
 )
 
@@ -59,7 +60,7 @@ func runAll(tests []list.Test, verbose bool) (map[verdict]int, error) {
 	if output, err := exec.Command("go", "test", "-c", "-o", program, "./scenarios").CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("building the scenarios: %w\n%s", err, output)
 	}
-	cores, err := usableCores()
+	cores, err := cluster.UsableCores()
 	if err != nil {
 		return nil, err
 	}

@@ -5,8 +5,6 @@ package main
 import (
 	"slices"
 
-	"golang.org/x/sys/unix"
-
 	"blindlog/verify/isolated/list"
 )
 
@@ -30,17 +28,4 @@ func schedule(tests []list.Test, cores []int, run func(list.Test, []int) outcome
 		free = append(free, ended.cores...)
 		done(ended.outcome)
 	}
-}
-
-func usableCores() (cores []int, err error) {
-	var set unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &set); err != nil {
-		return nil, err
-	}
-	for core := 0; len(cores) < set.Count(); core++ {
-		if set.IsSet(core) {
-			cores = append(cores, core)
-		}
-	}
-	return cores, nil
 }

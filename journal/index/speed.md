@@ -5,6 +5,7 @@
 - [the-limit-of-one-machine](../the-limit-of-one-machine.md): why 32 shared cores hold nearly 50,000 writes/s and not 100,000, and two dozen variants that did not change that.
 - [the-cost-of-a-request](../the-cost-of-a-request.md): one task for each connection, what HTTP/2 and TLS alone cost, and resuming many watches.
 - [the-cost-of-a-slot](../the-cost-of-a-slot.md): fewer Accepts for acceptors that no commit waits for, and why links keep rustls's records.
+- [an-idle-cluster](../an-idle-cluster.md): what pings and probes cost, and why TLS is seeded by the kernel.
 - [spreading-values](../spreading-values.md): each keeper sends the values that it took, what that costs in CPU, and what limits one log on one machine.
 - [cleaning-at-the-peak](../cleaning-at-the-peak.md): pacing by a forecast, the ten-minute run, and where a write's time goes.
 - [a-head-start-for-cleaning](../a-head-start-for-cleaning.md): why writers waited for a compactor that was not busy, and a lane for the copying.

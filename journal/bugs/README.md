@@ -165,7 +165,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - A8, [a-new-leader-and-slow-standbys](a-new-leader-and-slow-standbys.md): a leader on a lossy or late link was replaced only after 3.3 s. Fixed.
 - [one-slow-sync-at-the-heir](one-slow-sync-at-the-heir.md): it delayed the replacement of a leader with a slow disk. Fixed.
 - PC5, K7, [the-backlog-of-a-cut](the-backlog-of-a-cut.md): the usual latency took 3 to 8 s to return after a partition or a cap. Partly open.
-- SL9, [an-overload-without-cpu](an-overload-without-cpu.md): overloaded links and a shortage of CPU together can stop all writes. Open.
+- SL9, [an-overload-without-cpu](an-overload-without-cpu.md): a test starved its own relays. Still open: keepers without the CPU to refuse a flood save little.
 - PC5, [clients-held-to-an-old-cap](clients-held-to-an-old-cap.md): a keeper answered clients at the rate of a cap that was over. Fixed.
 - A17, [a-quota-below-what-is-stored](a-quota-below-what-is-stored.md): it stopped reads and deletes. Fixed.
 - A17, [a-full-leader-and-an-heir-as-full](a-full-leader-and-an-heir-as-full.md): a leader that served reads gave way to one that could not. Fixed.

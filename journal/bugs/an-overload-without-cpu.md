@@ -14,8 +14,30 @@ On a VM whose 32 cores were all busy, both clusters slowed within seconds, lost 
 
 So it is no regression. Other work shared those cores in most runs, the fourth row's too. In four runs on two cores none did, and they were still over 90% busy; the disk was then saturated by other tests.
 
-**The cause is not isolated.** A profile is flat: 29% for the test's own process, 18% for the threads for clients, 15% for links, 13% for jobs and 10% for the keeper's thread.
-The logs show connections ending with `the peer does not answer` again and again. Redialling, and the trials that a slow leader asks for, both take more CPU, and may keep that up.
+a37a8802 gave the test four cores. An independent check called that less strict, and the fourth row seemed to show a fault of the product, so it was taken back. CI then failed on this test.
 
-**The test is unchanged,** so it can fail on a slow or busy machine. a37a8802 gave it four cores, and marked a copy on two as an open bug.
-An independent check pointed out that this also gives the nodes more CPU, and so is less strict. It was taken back.
+## The cause
+
+The profile was flat, and the logs showed connections ending with `the peer does not answer`. We suspected the links' timeout, and redialling. But the links really were silent.
+The relays that cap them are goroutines of the test's own process, beside a load of 2,600 puts a second. That process needs a whole core, and had to win it from twenty others.
+A goroutine there that slept for 5 ms showed how late the relays ran. These runs are of 0c3252eb, with nothing else on their cores.
+
+| cores | the test's process, at its latest | saved a second, of 218 |
+|---|--:|--:|
+| 2 for everything | 3.3 s | 0 |
+| The same, with the nodes at `nice` 10 | 2.9 s | 0 |
+| 2 for the nodes, and 2 others for the test | 0.04 s | 190 and 200 |
+| 1 for the nodes, and 2 others for the test, twice | 0.06 s, until the last seconds | 54 to 110 |
+
+So with two cores in all, the test did not stage what it judges, "links that carry 218". The earlier run with cores apart had misled us, because other work shared them.
+
+## The test now
+
+The twenty nodes are held to two cores, and the test's process may use two more. The load, the links and the limit of 109 are unchanged. Six runs of six passed, with 170 to 200 saved.
+**The nodes do have more CPU than before,** since the load no longer takes half of theirs. So the last row is a second test, `TestAnOverloadedSlowLinkStillSavesWritesOnOneCore`.
+
+## What is left of SL9
+
+Two [idle clusters](../an-idle-cluster.md) already want more than one core of that VM. A refusal costs about 0.15 ms there, since the request must be decrypted and read.
+On one core the keepers cannot read 2,200 a second. Puts then wait at the client for most of their ten seconds, and few are answered in time. The rate falls to under a fifth of what the links carry.
+We know of no remedy but more CPU, or a client that backs off. That test is marked as an open bug.

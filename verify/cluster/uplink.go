@@ -39,14 +39,14 @@ func (nodes Nodes) Shape(shape Uplink) {
 const turnBytesMax = 64 << 10
 
 // turnBytes is how much one connection may send before the next has its turn. A real link mixes their
-// packets. Turns of over an eighth of a second would make a slow link's connections seem dead.
+// packets. A keeper can have over a dozen busy, and each seems dead after a second without a turn.
 func (n *Node) turnBytes() int64 {
 	uplinks.Lock()
 	defer uplinks.Unlock()
 	if n == nil || n.uplink.BytesPerSecond == 0 {
 		return turnBytesMax
 	}
-	return min(n.uplink.BytesPerSecond/8+1, turnBytesMax)
+	return min(n.uplink.BytesPerSecond/32+1, turnBytesMax)
 }
 
 // send waits until that many bytes have left the node, and returns the time at which they arrive.

@@ -30,7 +30,7 @@ func TestRefusalsOnASlowLinkEndWithTheirCause(t *testing.T) {
 func requireRefusalsToEnd(t *testing.T, usual cluster.Uplink, pause time.Duration, smallBytes, mediumBytes int) {
 	t.Parallel()
 	const capAt, liftAt, calmAt, endAt = 2 * time.Second, 5 * time.Second, 10 * time.Second, 18 * time.Second
-	c := cluster.ForTest(t, cluster.Options{WAN: true})
+	c := clusterInMemory(t, cluster.Options{WAN: true})
 	leader, err := c.Leader()
 	if err != nil {
 		t.Fatal(err)
@@ -72,7 +72,7 @@ func requireRefusalsToEnd(t *testing.T, usual cluster.Uplink, pause time.Duratio
 func TestRefusalsOfBurstsEndWithTheirCause(t *testing.T) {
 	t.Parallel()
 	const capAt, liftAt, calmAt, endAt = 1 * time.Second, 6 * time.Second, 13 * time.Second, 18 * time.Second
-	c := cluster.ForTest(t, cluster.Options{WAN: true})
+	c := clusterInMemory(t, cluster.Options{WAN: true})
 	leader, err := c.Leader()
 	if err != nil {
 		t.Fatal(err)
@@ -127,6 +127,17 @@ func TestAnImportAtAKeeperThatIsCutOffIsAnswered(t *testing.T) {
 	if ctx.Err() != nil {
 		t.Error("some puts had no answer after five times request_timeout")
 	}
+}
+
+// clusterInMemory is for tests that forbid refusals. Others can stall the real disk for longer than a write may wait.
+func clusterInMemory(t *testing.T, options cluster.Options) *cluster.Cluster {
+	c := cluster.ForTest(t, options)
+	c.Nodes.Kill()
+	for _, node := range c.Nodes {
+		must(t, mountOver(t, node, 8<<10))
+	}
+	must(t, errors.Join(c.Nodes.Start(), c.AwaitHealthy()))
+	return c
 }
 
 func servedClient(t *testing.T, c *cluster.Cluster, keeper *cluster.Node) *clientv3.Client {

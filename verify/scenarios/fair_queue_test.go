@@ -19,13 +19,7 @@ import (
 // One connection offers a standby twice what its link carries. Two more of the same name ask for
 // little: one there, and one at the leader.
 func TestAnOverloadedLinkRefusesOnlyTheGreedyConnection(t *testing.T) {
-	c := cluster.ForTest(t, cluster.Options{WAN: true})
-	// Other tests can stall the real disk for longer than a write may wait.
-	c.Nodes.Kill()
-	for _, node := range c.Nodes {
-		must(t, mountOver(t, node, 8<<10))
-	}
-	must(t, errors.Join(c.Nodes.Start(), c.AwaitHealthy()))
+	c := clusterInMemory(t, cluster.Options{WAN: true})
 	leader, err := c.Leader()
 	must(t, err)
 	standby := c.Keepers().Except(leader)[1:]

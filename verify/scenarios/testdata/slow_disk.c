@@ -38,7 +38,10 @@ static void resume(__u64 id) {
 
 static void *hold(void *argument) {
   struct call *call = argument;
-  while (now() < call->until && access(getenv("SLOW_DISK_WHILE"), F_OK) == 0) usleep(2000);
+  // A real disk takes no CPU while a call waits, so this seldom looks whether the slowness has ended.
+  for (double left; (left = call->until - now()) > 0 && access(getenv("SLOW_DISK_WHILE"), F_OK) == 0;) {
+    usleep(1 + 1e6 * (left < 0.05 ? left : 0.05));
+  }
   resume(call->id);
   free(call);
   return NULL;

@@ -35,7 +35,7 @@ Both builds ran at the same time on eight cores of a crowded VM, which was slow 
 The brief cap's margin was thin because the leader's own clients took the link, and puts at standbys had used 1.2 s of their 5 before the cap began. The leader's credit now follows its link, and the import bears a cap that is 2 s longer.
 
 The two rows of the refusals disagree. With its two cores to itself that test passed, and its last refusal came at 5.6 s, where 10 are allowed. It now logs that time.
-**The last two tests are fragile with either build.** With all ten disks slow, 63 to 78% were saved on this VM, where 70 are demanded. We did not find where the rest goes.
+**The last two tests are fragile with either build.** With all ten disks slow, 63 to 78% were saved on this VM, where 70 are demanded. [A later trace](bugs/small-runs-on-slow-disks.md) found where the rest goes.
 
 With a3976d89 the tests of `keeper` and `sim` passed, as did `verify/failover`, 19 ordinary scenarios about load, and 25 of the 26 tests of `overload.toml` that are about writes. PC5's test passed its one run, and keeps its mark.
 The two mutants still apply, but were not run again.

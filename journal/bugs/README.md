@@ -51,6 +51,8 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [a-scrub-that-starved-writes](a-scrub-that-starved-writes.md): on a slow disk the scrub took three quarters of the rate. Fixed.
 - [slow-disks-in-turns](slow-disks-in-turns.md): equally slow disks worked in turns, and saved 60%. Fixed.
 - [a-real-disk-under-a-staged-one](a-real-disk-under-a-staged-one.md): a test of slow disks also measured the disk that other tests share. Replaced.
+- [small-runs-on-slow-disks](small-runs-on-slow-disks.md): challenges and a budget that stayed small wasted disks of 1 MB/s. Improved.
+- [a-cap-that-acted-as-a-cut](a-cap-that-acted-as-a-cut.md): a test of refusals failed through its relay's turns, or the shared disk. Replaced.
 - SL3, [a-window-that-swung](a-window-that-swung.md): on slow disks the window swung sixfold, and left them idle. Fixed.
 - SL3, [large-writes-on-slow-links](large-writes-on-slow-links.md): writes of 1 MiB were sent twice, and refused late. Fixed.
 - SL4, CS2, [a-leader-short-of-votes](a-leader-short-of-votes.md): a leader that could commit nothing held on. Fixed.

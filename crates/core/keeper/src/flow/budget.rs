@@ -20,6 +20,8 @@ pub(super) struct Budget {
     growth_max: f64,
     /// However short the way, it allows this long for batches to gather and for threads to be scheduled.
     pub slack: Duration,
+    /// A late round trip is taken to show at least this rate.
+    pub bytes_per_second_min: f64,
     request_timeout: Duration,
     /// The least round trip since the way last grew longer.
     quickest: Duration,
@@ -47,6 +49,7 @@ impl Budget {
             bytes_min,
             growth_max,
             slack: tuning.request_timeout / 100,
+            bytes_per_second_min: 0.0,
             request_timeout: tuning.request_timeout,
             quickest: tuning.request_timeout / 20,
             on_time_at: Duration::ZERO,
@@ -93,7 +96,8 @@ impl Budget {
             self.bytes = self.bytes.max(carried_in(self.horizon()).min(guess));
             self.on_time_at = now;
         } else if now - self.on_time_at > aim {
-            self.bytes = self.bytes.min(carried_in(aim)) * shortfall;
+            let fitting = carried_in(aim).max(self.bytes_per_second_min * aim.as_secs_f64());
+            self.bytes = self.bytes.min(fitting) * shortfall;
         }
         self.bytes = self.bytes.clamp(self.bytes_min as f64, BYTES_MAX as f64);
     }

@@ -5,6 +5,7 @@ mod budget;
 mod credit;
 mod held_bytes;
 mod overload;
+mod own_disk;
 mod queue;
 mod throttle;
 mod window;

@@ -12,6 +12,7 @@ use config::Tuning;
 use paxos::Slot;
 
 use super::budget::{Budget, Sample};
+use super::own_disk::OwnDisk;
 use crate::log::Log;
 
 /// With `shamir`, 50 Mbit/s carry this in a sixth of a second.
@@ -22,6 +23,7 @@ const RUNS_MIN: usize = 6;
 
 pub(crate) struct Window {
     budget: Budget,
+    own_disk: OwnDisk,
     quickest_commit: Duration,
     /// Oldest first.
     runs: VecDeque<Run>,
@@ -34,12 +36,16 @@ struct Run {
     was_alone: bool,
     /// Its own, and all that were uncommitted before it. Or the whole budget, if it filled our disk's part.
     bytes_ahead: usize,
+    /// Its own, and all that our disk had yet to sync before it.
+    bytes_unsynced: usize,
+    synced_at: Option<Duration>,
 }
 
 impl Window {
     pub fn new(tuning: &Tuning) -> Self {
         let budget = Budget::new(WINDOW_BYTES_MIN, f64::INFINITY, tuning);
-        Self { quickest_commit: budget.horizon(), budget, runs: VecDeque::new() }
+        let own_disk = OwnDisk::new(budget.slack, tuning);
+        Self { quickest_commit: budget.horizon(), budget, own_disk, runs: VecDeque::new() }
     }
 
     pub fn budget_bytes(&self) -> usize {
@@ -79,7 +85,16 @@ impl Window {
     /// The slots up to `end` are about to be appended to `log`.
     pub fn count_run(&mut self, end: Slot, bytes: usize, log: &Log, now: Duration) {
         let (bytes_ahead, was_alone) = (log.uncommitted_bytes() + bytes, self.runs.is_empty());
-        self.runs.push_back(Run { end, bytes, proposed_at: now, was_alone, bytes_ahead });
+        let bytes_unsynced = self.unsynced(log).1 + bytes;
+        self.runs.push_back(Run {
+            end,
+            bytes,
+            proposed_at: now,
+            was_alone,
+            bytes_ahead,
+            bytes_unsynced,
+            synced_at: None,
+        });
         // Otherwise the budget could never grow on a disk whose syncs are slow at any size.
         if self.is_disk_busy(log) {
             let run = self.runs.back_mut().expect("one was just pushed");
@@ -87,11 +102,17 @@ impl Window {
         }
     }
 
-    pub fn observe(&mut self, committed: Slot, now: Duration) {
+    pub fn observe(&mut self, committed: Slot, synced: Slot, now: Duration) {
+        let newest = self.runs.iter_mut().rev().take_while(|run| run.synced_at.is_none());
+        newest.filter(|run| run.end <= synced).for_each(|run| run.synced_at = Some(now));
         self.budget.fade(self.runs.back().map_or(0, |it| it.bytes_ahead), now);
         while let Some(run) = self.runs.pop_front_if(|run| run.end <= committed) {
             let (took, bytes, was_alone) = (now - run.proposed_at, run.bytes_ahead, run.was_alone);
             self.quickest_commit = self.quickest_commit.min(took);
+            let on_disk = run.synced_at.unwrap_or(now) - run.proposed_at;
+            self.budget.slack = self.own_disk.observe_sync(on_disk, run.bytes_unsynced);
+            self.budget.bytes_per_second_min =
+                self.own_disk.observe_commit(bytes as f64 / took.as_secs_f64(), now);
             self.budget.observe(
                 Sample { took, queued: Duration::ZERO, bytes, was_alone, shortfall: 1.0 },
                 now,
@@ -106,8 +127,13 @@ impl Window {
     /// A disk syncs all that waits for it at once. That would join the runs again, and our disk and
     /// the acceptors' would work in turns. So it gets one full run to sync, and one to follow.
     fn is_disk_busy(&self, log: &Log) -> bool {
-        let unsynced = self.runs.iter().rev().take_while(|run| run.end > log.synced());
-        let (runs, bytes) = unsynced.fold((0, 0), |(runs, bytes), it| (runs + 1, bytes + it.bytes));
+        let (runs, bytes) = self.unsynced(log);
         runs > 1 && bytes >= self.run_bytes() * 3 / 2
+    }
+
+    /// How many runs our disk has yet to sync, and their bytes.
+    fn unsynced(&self, log: &Log) -> (usize, usize) {
+        let unsynced = self.runs.iter().rev().take_while(|run| run.end > log.synced());
+        unsynced.fold((0, 0), |(runs, bytes), it| (runs + 1, bytes + it.bytes))
     }
 }

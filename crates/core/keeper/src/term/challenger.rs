@@ -21,6 +21,10 @@ use crate::status::Offence;
 /// Providers charge for what leaves them. This is 1.4 GB a day of each kind from each acceptor.
 const BYTES_PER_SECOND: f64 = 16_384.0;
 
+/// The leader reads each right answer from its disk. For seven acceptors and values of 8 KiB that is
+/// a tenth of a disk of 1 MB/s. While writes are refused, challenges are so many times rarer.
+const OVERLOAD_SLOWDOWN: u32 = 8;
+
 /// A missing share adds this much suspicion, and a sound one takes away 1. So one that rotted is
 /// forgiven, and an acceptor that lacks more than one share in a hundred is named in the end.
 const SUSPICION_PER_MISS: u32 = 100;
@@ -302,6 +306,9 @@ impl Challenge {
         }
         if self.suspicion >= SUSPICION_MAX {
             cx.liars.accuse(id, Offence::MissingShares);
+        }
+        if cx.is_overloaded() {
+            pause *= OVERLOAD_SLOWDOWN;
         }
         // A suspicion is settled quickly, one way or the other.
         if self.suspicion > 0 && !cx.liars.contains(id) {

@@ -33,6 +33,11 @@ pub(crate) struct Context<'a> {
 }
 
 impl Context<'_> {
+    /// Whether any keeper is refusing the excess of its writes.
+    pub fn is_overloaded(&self) -> bool {
+        self.peers.alive(self.now).any(|(_, it)| it.overloaded)
+    }
+
     pub(super) fn run(
         &mut self,
         lane: Lane,

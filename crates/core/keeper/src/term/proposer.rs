@@ -171,7 +171,7 @@ impl Proposer {
 
     pub fn observe(&mut self, leader: &Leader, laggards: impl FnOnce() -> Laggards, cx: &Context) {
         let writes_held = self.writes_queued(cx) + self.runs.writes_len() + self.replies.len();
-        self.window.observe(leader.committed(), cx.now);
+        self.window.observe(leader.committed(), cx.log.synced(), cx.now);
         self.throttle.observe(self.window.quickest_commit(), writes_held, laggards, cx.now);
     }
 
@@ -197,7 +197,7 @@ impl Proposer {
         let is_outage = cx.now - self.had_quorum_at > cx.settings.patience();
         // Each keeper may send one write whatever its credit, and on a slow link three large ones are
         // too many. Under overload, such an excess is refused in half the time.
-        let haste = cx.settings.tuning.request_timeout / 8 * u32::from(is_overloaded(cx));
+        let haste = cx.settings.tuning.request_timeout / 8 * u32::from(cx.is_overloaded());
         let budget = self.window.budget_bytes();
         let due_by = |bytes| if bytes > 2 * budget { cx.now + haste } else { cx.now };
         let refused =
@@ -260,7 +260,7 @@ impl Proposer {
                 batches.iter().map(|executed| executed.proposal.weight() + ENTRY_BYTES).sum();
             let end = first + batches.len() as u64;
             self.window.count_run(end, bytes, cx.log, cx.now);
-            self.throttle.count_run(began_at, writes.len(), bytes, is_overloaded(cx));
+            self.throttle.count_run(began_at, writes.len(), bytes, cx.is_overloaded());
         }
         let mut clients = writes.into_iter().map(|queued| queued.client());
         let mut proposals = Vec::with_capacity(batches.len());
@@ -421,10 +421,6 @@ impl Proposer {
             () => Awaited::Executor,
         }
     }
-}
-
-fn is_overloaded(cx: &Context) -> bool {
-    cx.peers.alive(cx.now).any(|(_, it)| it.overloaded)
 }
 
 /// They changed nothing and their answers show nothing, so they need not wait for a slot.

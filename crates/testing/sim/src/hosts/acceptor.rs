@@ -34,6 +34,8 @@ pub struct AcceptorHost {
     pub forges: bool,
     /// It reports these as damaged, whatever it is sent.
     pub feigned_damage: Option<Range<Slot>>,
+    /// How often it has read what a keeper asked for.
+    pub fetches: u64,
     /// All that it hears and says goes through this.
     liar: Option<Liar>,
     process: Option<Process>,
@@ -77,6 +79,7 @@ impl AcceptorHost {
             machine: Machine::new(Node::Acceptor(id), cx),
             forges: false,
             feigned_damage: None,
+            fetches: 0,
             liar: None,
             process: None,
             backups: Vec::new(),
@@ -469,6 +472,7 @@ impl AcceptorHost {
         for (to, effect) in process.queue.drain(..group) {
             match effect {
                 Effect::ReadThenSend { session, read } => {
+                    self.fetches += 1;
                     self.later(AcceptorTask::Fetch(to, session, read), cx);
                 }
                 effect => effects.push((to, effect)),

@@ -105,6 +105,21 @@ fn links_that_are_overloaded_are_all_kept_busy() {
     assert!(saved > 2900, "{saved} in half a second");
 }
 
+#[test]
+fn challenges_are_rarer_while_writes_are_refused_but_go_on() {
+    let mut story = idle();
+    let slow = story.keepers()[2];
+    story.afflict([Node::Keeper(slow)], CappedLink);
+    let mut challenges_in = |steps, count| {
+        story.world.acceptors.iter_mut().for_each(|host| host.fetches = 0);
+        story.saved_of([slow.0.into()], count, 100 * MS, steps);
+        story.world.acceptors.iter().map(|host| host.fetches).sum::<u64>()
+    };
+    let (usual, _, refusing) =
+        (challenges_in(100, 0), challenges_in(50, 10), challenges_in(100, 10));
+    assert!((1..usual / 2).contains(&refusing), "{refusing} against {usual}");
+}
+
 fn idle() -> Story {
     idle_with(Tuning::default())
 }

@@ -29,6 +29,23 @@ fn the_lines_that_dev_prints_save_a_record_and_read_it_back_without_two_machines
 }
 
 #[test]
+fn the_search_that_dev_prints_is_right_beside_a_vanished_file_and_fails_without_folders() {
+    let site = Site::new();
+    let (mut dev, output) = site.dev_with_output("");
+    let search = || paste(output.iter().find(|it| it.contains(" grep ")).unwrap());
+    assert!(dev.stop(Signal::INT).success());
+
+    // Like a file that is deleted in mid-search, it is listed and cannot be opened.
+    std::os::unix::fs::symlink("nothing", site.path("data/acceptor-1/vanished")).unwrap();
+    assert_eq!(search().unwrap(), "no acceptor has it\n");
+    std::fs::write(site.path("data/acceptor-3/leak"), "penicillin").unwrap();
+    assert!(search().unwrap().ends_with("acceptor-3/leak\n"));
+
+    std::fs::rename(site.path("data"), site.path("moved")).unwrap();
+    assert!(!search().unwrap_err().contains("no acceptor has it"));
+}
+
+#[test]
 fn a_cluster_is_created_stopped_and_resumed_with_its_records() {
     let site = Site::new();
     let mut dev = site.dev("--sharing shamir");

@@ -26,7 +26,7 @@ pub fn steps(folder: &Folder) -> [(&'static str, Vec<String>); 5] {
         (
             "See that no acceptor holds it, and what one does hold",
             vec![
-                format!("grep -Rl {VALUE} {data}/acceptor-* || echo no acceptor has it"),
+                search(&format!("{data}/acceptor-*")),
                 format!("{} inspect {}", program(), quoted(&shares)),
             ],
         ),
@@ -55,6 +55,13 @@ pub fn command(folder: &Folder, name: &str) -> String {
 
 pub fn quoted(path: &Path) -> String {
     shlex::try_quote(&path.to_string_lossy()).expect("a path has no zero byte").into_owned()
+}
+
+/// Running nodes delete files, and `grep` then fails whatever it found. So its output decides, not its
+/// status, and `ls` shows first that there are folders to read.
+fn search(folders: &str) -> String {
+    let grep = format!("grep -Rls {VALUE} {folders} | grep . || echo no acceptor has it");
+    format!("ls {folders} >/dev/null && ({grep})")
 }
 
 fn program() -> String {

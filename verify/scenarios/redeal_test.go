@@ -5,6 +5,7 @@ package scenarios
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -115,9 +116,12 @@ func countKept(node *cluster.Node, pieces []string) (kept int) {
 }
 
 // Share 3 leaves provider-a, and share 5 may move in only after a pass that outlives its leader and
-// its command.
+// its command. A command can take seconds, so the pass creeps until the second one has found it.
 func TestRedealLetsAShareNumberMove(t *testing.T) {
-	withShards(t, trial.Options{Shards: 2, Spares: true, Tuning: onlyForcedPasses("2MiB")}, func(t *trial.Trial) {
+	withShards(t, trial.Options{Shards: 2, Spares: true, Tuning: onlyForcedPasses("64KiB")}, func(t *trial.Trial) {
+		// Keepers read this only at their next start.
+		firstAdministrator(t).edit(t, func(config table) { config["tuning"].(table)["redeal_bytes_per_second"] = "2MiB" })
+		t.Must(firstAdministrator(t).run("apply"))
 		records := fillArchive(t)
 		replace(t, acceptor(t, 3), "--zone", "provider-c")
 		fifth := acceptor(t, 5)
@@ -129,8 +133,21 @@ func TestRedealLetsAShareNumberMove(t *testing.T) {
 		t.Inflict(trial.Kill, victims)
 		t.Revive(cluster.Nodes{t.Operator})
 		t.ExpectService(t.Keepers().Except(victims...))
+		t.Eventually(func() error {
+			if !operatorSaid(t, "under way already") {
+				return errors.New("the second run did not join the first one's pass")
+			}
+			return nil
+		})
+
+		// It also outlives a leader at full speed.
+		t.Inflict(trial.Kill, t.Keepers().Except(victims...))
+		t.Revive(t.Keepers())
+		t.Put(t.Keepers()[0], t.Partitions[0]+"resumed", "")
+		leader := t.Leader()
+		t.Inflict(trial.Kill, cluster.Nodes{leader})
+		t.ExpectService(t.Keepers().Except(leader))
 		t.Must(t.AwaitOperator(cluster.Patience))
-		t.Require(operatorSaid(t, "under way already"), "the second run did not join the first one's pass")
 		t.Require(firstAdministrator(t).read(t)["redeals"] == int64(1), "it took more than one pass")
 		t.Restore()
 		replace(t, fifth, "--zone", "provider-a")

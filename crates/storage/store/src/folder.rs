@@ -188,9 +188,10 @@ impl Folder {
     }
 }
 
-/// A shard that has gone claims nothing.
+/// A shard that has gone claims nothing, even if its last write is still under way.
 impl Drop for Opened {
     fn drop(&mut self) {
+        self.shared.claim.lock().take();
         self.shared.options.account.post(self.shared.options.shard.0, Default::default());
     }
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use paxos::Slot;
-use segments::{Claim, Disk, Reclaimer};
+use segments::{Disk, Reclaimer};
 
 use crate::commit_file::CommitFile;
 use crate::flusher::{SharedWriters, Writers};
@@ -22,7 +22,6 @@ use crate::index::{Index, Mark, Memtable};
 use crate::reader::Shared;
 use crate::scrubber::Scrubber;
 use crate::snapshot::State;
-use crate::space::Space;
 use crate::{
     Compaction, Derived, EXPIRY_INTERVAL, Error, Reader, Result, Snapshot, trim_point, value_files,
 };
@@ -343,12 +342,10 @@ impl Maintainer {
         let unsaved_bytes = state.recent.bytes() + state.saving.bytes();
         let owed_bytes =
             state.checkpoint.size().owed_bytes(state.mark.totals.live_bytes, unsaved_bytes);
-        let claim =
-            Claim { used_bytes: shared.entries.bytes_on_disk(), owed_bytes, ..Claim::default() };
-        let total = shared.options.account.post(shared.options.shard.0, claim);
+        shared.claim.lock().iter_mut().for_each(|it| it.owed_bytes = owed_bytes);
         let free_bytes = self.disk.free_bytes()?;
         shared.options.account.ballast().refill(free_bytes);
-        *shared.space.lock() = Space::new(&shared.options, free_bytes, total);
+        shared.post_claim(free_bytes);
         Ok(())
     }
 }

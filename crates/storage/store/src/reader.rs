@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use dealing::{Entry, Value, ValueRef};
 use parking_lot::{Mutex, RwLock};
 use paxos::{Address, Chain, Room, Slot};
-use segments::Disk;
+use segments::{Claim, Disk};
 
 use crate::bodies::Bodies;
 use crate::cache::BodyCache;
@@ -56,6 +56,8 @@ pub(crate) struct Shared {
     cache: BodyCache,
     pub demand: Demand,
     pub space: Mutex<Space>,
+    /// What the machine's account has for this store. None once it has been closed.
+    pub claim: Mutex<Option<Claim>>,
     pub ceiling: Mutex<Ceiling>,
     /// The flusher has found that its next step does not fit. It looks again after each tick.
     pub awaits_space: AtomicBool,
@@ -290,6 +292,7 @@ impl Shared {
             old_rows: Default::default(),
             demand: Demand::default(),
             space: Mutex::default(),
+            claim: Mutex::new(Some(Claim::default())),
             ceiling: Mutex::new(Ceiling::new()),
             awaits_space: AtomicBool::new(false),
             pins: Mutex::new([Arc::downgrade(&state.pin)].into()),
@@ -370,9 +373,17 @@ impl Shared {
 
     /// Follows each write of entries or values. The maintainer's own look comes too seldom to steer by.
     pub fn note_free_space(&self) -> Result<()> {
-        let (options, free_bytes) = (&self.options, self.disk.free_bytes()?);
-        *self.space.lock() = Space::new(options, free_bytes, options.account.total());
+        self.post_claim(self.disk.free_bytes()?);
         Ok(())
+    }
+
+    /// Tells the machine's other shards what this one takes, and works out what is left to it.
+    pub fn post_claim(&self, free_bytes: u64) {
+        let Some(claim) = &mut *self.claim.lock() else { return };
+        claim.used_bytes = self.entries.bytes_on_disk();
+        let total = self.options.account.post(self.options.shard.0, *claim);
+        *self.space.lock() = Space::new(&self.options, free_bytes, total);
+        self.ceiling.lock().neighbours_bytes = total.used_bytes.saturating_sub(claim.used_bytes);
     }
 
     pub fn is_low_on_space(&self) -> bool {

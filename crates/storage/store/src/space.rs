@@ -79,13 +79,18 @@ impl Space {
             is_low: is_low(reserve, quota),
             room: Room {
                 is_critical: free_bytes < reserve / 2 + owed
-                    || used > quota.saturating_add(reserve / 2),
+                    || used > critical_bytes(quota, options),
                 bytes: free_bytes.saturating_sub(reserve / 8),
                 is_self_imposed: is_low(reserve, quota)
                     && options.account.committed_limits().is_some_and(is_within),
             },
         }
     }
+}
+
+/// With more used than this, deletes have spent their half of the reserve.
+pub(crate) fn critical_bytes(quota_bytes: u64, options: &Options) -> u64 {
+    quota_bytes.saturating_add(options.reserve_bytes / 2)
 }
 
 /// How much the disk under `folder` has for shards that join those of `account`.

@@ -186,6 +186,10 @@ impl Compactor {
         self.garbage_bytes_max = bytes_max;
     }
 
+    pub fn allows_garbage(&self) -> bool {
+        self.garbage_bytes_max > 0
+    }
+
     /// For an owner with a bound of its own: writers must wait after so many more bytes.
     pub fn note_room(&mut self, bytes: u64) {
         self.owners_room_bytes = bytes;

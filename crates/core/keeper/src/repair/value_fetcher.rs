@@ -84,6 +84,7 @@ impl ValueFetcher {
             && reader.supply_backlog_bytes() <= settings.tuning.window_bytes / 2;
         // Only half, since values take more room in their files, and a page may be one value over.
         let room_bytes = reader.usage().room.bytes.saturating_sub(waiting_bytes as u64).div_ceil(2);
+        let room_bytes = room_bytes.min(reader.bytes_to_bound());
         let bytes_max = room_bytes.min(settings.tuning.window_bytes as u64) as usize;
         let plan =
             Plan { threshold: 1, bytes_max: if may_ask { bytes_max } else { 0 }, timing, now };

@@ -3,12 +3,16 @@
 //! Garbage leaves the disk only after the maintainer has read of it, and no snapshot needs it. Slow
 //! reads or a long-lived snapshot can put that off for any time, so this goes by the bytes that are
 //! on the disk. Nobody waits for garbage that cleaning has seen and chosen to leave.
+//!
+//! A quota lowers the bound. Above the quota cleaning leaves no garbage, and half a reserve further
+//! on writers wait for that. They never wait for what only more entries could free.
 
 use paxos::Slot;
 
 use super::budget::bound;
 use super::live::{LAPS_PER_TURN, release_batch_bytes};
 use crate::Options;
+use crate::space::critical_bytes;
 use crate::totals::Totals;
 
 pub(crate) struct Ceiling {
@@ -18,6 +22,10 @@ pub(crate) struct Ceiling {
     /// How much had died when the collector last found nothing to do. None until the store has all
     /// rows: it can free nothing before it has taken in more.
     pub collected_bytes: Option<u64>,
+    /// Whether the collector may hold values that it would free if the store were low on space.
+    pub may_keep_garbage: bool,
+    /// What the machine's other shards take of the quota.
+    pub neighbours_bytes: u64,
     /// The headers below this have left the disk.
     pub trimmed: Slot,
     /// The most that writers have had under way, since the collector last asked.
@@ -26,7 +34,14 @@ pub(crate) struct Ceiling {
 
 impl Ceiling {
     pub fn new() -> Self {
-        Self { bytes: u64::MAX, collected_bytes: None, trimmed: Slot(0), coming_bytes: 0 }
+        Self {
+            bytes: u64::MAX,
+            collected_bytes: None,
+            may_keep_garbage: true,
+            neighbours_bytes: 0,
+            trimmed: Slot(0),
+            coming_bytes: 0,
+        }
     }
 
     /// The folder may hold two more files of values, which are [unfinished](values::Values::unfinished_bytes)
@@ -49,10 +64,14 @@ impl Ceiling {
             totals.dead_value_bytes.saturating_sub(collected) >= release_batch_bytes(options).max(1)
                 || self.trimmed < totals.trim
         });
+        let quota = options.account.raised_quota(options.quota_bytes).unwrap_or(u64::MAX);
+        let is_behind =
+            is_behind || self.may_keep_garbage && held_bytes + self.neighbours_bytes > quota;
+        let share = critical_bytes(quota, options).saturating_sub(self.neighbours_bytes);
         let (is_behind, held_bytes) = (is_behind || retired_bytes > 0, held_bytes + retired_bytes);
         let nearby = held_bytes + 2 * options.value_file_bytes;
         let kept = if is_behind { self.bytes.min(nearby) } else { nearby };
-        self.bytes = kept.max(aim(totals, options));
+        self.bytes = kept.max(aim(totals, options).min(share));
         is_behind && held_bytes + coming_bytes > self.bytes
     }
 }

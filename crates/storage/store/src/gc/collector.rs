@@ -94,7 +94,9 @@ impl Collector {
 
     /// Whether it has work that should not wait for the next tick. `end` is the log's durable end.
     pub fn has_work(&self, end: Slot) -> bool {
-        let Some(recount) = &self.recount else { return self.shared.state().has_all_rows() };
+        let Some(recount) = &self.recount else {
+            return self.shared.state().has_all_rows() || self.compactor.has_work();
+        };
         if recount.has_work(end) || self.saver.is_some() {
             return true;
         }
@@ -161,6 +163,11 @@ impl Collector {
             |live: &&Live| self.compactor.is_done() && !self.releaser.is_due(live, is_low);
         if let Some(live) = pin.live.as_ref().filter(is_done) {
             shared.ceiling.lock().collected_bytes = Some(live.dead_value_bytes);
+        }
+        if self.compactor.allows_garbage() || self.kept_below.is_some() {
+            shared.ceiling.lock().may_keep_garbage = true;
+        } else if self.compactor.is_done() {
+            shared.ceiling.lock().may_keep_garbage = false;
         }
         Ok(())
     }

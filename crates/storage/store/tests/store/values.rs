@@ -7,8 +7,8 @@ use dealing::Entry;
 use paxos::{Address, Slot};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use segments::{Disk, MemoryDisk};
-use store::{Error, Options, Pass, Store, ValueSearch};
+use segments::{Claim, Disk, MemoryDisk};
+use store::{Error, Folder, Options, Pass, Store, ValueSearch};
 
 use crate::rig::{Rig, in_memory, options};
 use crate::script::{Step, contents, delete, put};
@@ -450,4 +450,70 @@ fn deletes_that_drop_the_bound_hold_no_client() {
     assert!(!rig.executor.clients_must_wait(0));
     rig.write((0..1900).map(delete).collect());
     assert!(!rig.executor.clients_must_wait(0));
+}
+
+/// 3.2 MB live, so the usual bound lies far above this.
+const QUOTA: u64 = 4 << 20;
+const RESERVE: u64 = 1 << 20;
+
+/// A leader, and a standby that has all of its log. Another shard may share the standby's quota.
+fn standby_with_quota(neighbours_bytes: u64) -> (Rig, Folder, Store) {
+    let quota_bytes = Some(QUOTA + neighbours_bytes);
+    let options = Options { quota_bytes, reserve_bytes: RESERVE, ..scaled() };
+    options.account.post(9u8, Claim { used_bytes: neighbours_bytes, ..Claim::default() });
+    let ((leader, _), (folder, ..)) = (loaded(400), in_memory(&options));
+    let mut standby = folder.open().unwrap();
+    follow(&mut standby, &leader);
+    standby.maintainer.tick(Duration::from_secs(1));
+    standby.settle().unwrap();
+    (leader, folder, standby)
+}
+
+/// Its maintainer works only while it waits for that. Returns the most that it held.
+fn follow_ahead_of_cleaning(standby: &mut Store, leader: &Rig) -> u64 {
+    let mut peak = 0;
+    for entry in &leader.log[standby.reader.applied().0 as usize..] {
+        if standby.reader.must_wait_for_compaction(0) {
+            standby.maintainer.tick(Duration::from_millis(100));
+            standby.settle().unwrap();
+            assert!(!standby.reader.must_wait_for_compaction(0), "it would wait for ever");
+        }
+        standby.applier.apply(vec![entry.clone()]).unwrap();
+        standby.flusher.work().unwrap();
+        peak = peak.max(standby.reader.bytes_on_disk());
+    }
+    peak
+}
+
+#[test]
+fn a_standby_waits_at_its_quota_while_the_maintainer_is_slow() {
+    for neighbours_bytes in [0, 1 << 30] {
+        let (mut leader, _folder, mut standby) = standby_with_quota(neighbours_bytes);
+        overwrite(&mut leader, (0..1200).map(|it| it * 7 % 400));
+        let peak = follow_ahead_of_cleaning(&mut standby, &leader);
+        assert!((QUOTA..QUOTA + RESERVE).contains(&peak), "it held {peak} bytes");
+    }
+}
+
+#[test]
+fn a_standby_that_started_over_waits_at_its_quota_until_the_kept_values_are_dropped() {
+    let (mut leader, folder, _) = standby_with_quota(0);
+    overwrite(&mut leader, 0..8);
+    // No batch has set this trim point yet, so it cannot tell which values are dead.
+    let mut standby = folder.start_over(leader.reader.applied()).unwrap();
+    overwrite(&mut leader, 0..400);
+    let peak = follow_ahead_of_cleaning(&mut standby, &leader);
+    assert!(!standby.reader.has_all_rows());
+    assert!((QUOTA..QUOTA + RESERVE).contains(&peak), "it held {peak} bytes");
+}
+
+#[test]
+fn a_standby_whose_live_values_exceed_its_quota_still_gets_to_the_deletes() {
+    let (mut leader, _folder, mut standby) = standby_with_quota(0);
+    overwrite(&mut leader, (400..1000).chain(0..400));
+    leader.write((100..1000).map(delete).collect());
+    leader.idle();
+    assert!(follow_ahead_of_cleaning(&mut standby, &leader) > QUOTA + RESERVE);
+    standby.settle().unwrap();
+    assert!(standby.reader.bytes_on_disk() < QUOTA);
 }

@@ -121,7 +121,7 @@ impl<'a> Source<'a> {
                 Err(rejection) => Err(rejection),
             },
         };
-        Ok(begun.unwrap_or_else(refusal))
+        begun.or_else(refusal)
     }
 
     /// Returns as soon as there may be news for `watch`, and at the latest after `patience`, or
@@ -398,16 +398,30 @@ impl Local<'_> {
 fn split(page: Result<Bytes, Rejection>) -> Result<EncodedPage, Status> {
     match page {
         Ok(page) => EncodedPage::split(page).map_err(errors::rejected),
-        Err(rejection) => Ok(EncodedPage::without_events(refusal(rejection))),
+        Err(rejection) => refusal(rejection).map(EncodedPage::without_events),
     }
 }
 
-fn refusal(rejection: Rejection) -> WatchResponse {
-    match rejection {
+/// A client gives up a watch that is cancelled, so a shard that is only closed for now counts as silent.
+fn refusal(rejection: Rejection) -> Result<WatchResponse, Status> {
+    Ok(match rejection {
+        Rejection::Loading => return Err(errors::rejected(rejection)),
         Rejection::SpansShards => cancelled(SPANS_SHARDS),
         Rejection::ResponseTooLarge => {
             cancelled("blindlog: one revision's events are too large to send")
         }
         rejection => cancelled(&rejection.to_string()),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_page_that_meets_the_start_of_a_load_is_asked_for_again() {
+        let failure = split(Err(Rejection::Loading)).err();
+        assert_eq!(failure.map(|it| it.code()), Some(tonic::Code::Unavailable));
+        assert!(split(Err(Rejection::SpansShards)).is_ok_and(|it| it.rest.canceled));
     }
 }

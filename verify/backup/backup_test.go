@@ -3,8 +3,10 @@ package backup
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -97,6 +99,34 @@ func TestABackupBehindTheHistoryTakesADifferenceAndIsPruned(t *testing.T) {
 	following.says("Following")
 	must(t, os.Rename(v.place, v.place+".gone"))
 	following.fails("is missing")
+}
+
+func TestABackupThatBeginsOnAFullDiskFollowsOnceThereIsRoom(t *testing.T) {
+	t.Parallel()
+	const diskBytes = 8 << 20
+	v, disk := newVault(t), t.TempDir()
+	if err := syscall.Mount("small", disk, "tmpfs", 0, fmt.Sprint("size=", diskBytes)); err != nil {
+		t.Skipf("this test needs to mount a small tmpfs: %v", err)
+	}
+	t.Cleanup(func() { _ = syscall.Unmount(disk, syscall.MNT_DETACH) })
+	v.place = filepath.Join(disk, "backup")
+	s, hog := startSite(t, cluster.Options{}), filepath.Join(disk, "hog")
+	s.admit(0, 10)
+	for copies := 1; copies <= 2; copies++ {
+		if err := os.WriteFile(hog, make([]byte, diskBytes+1), 0o600); !errors.Is(err, syscall.ENOSPC) {
+			t.Fatalf("filling the disk: %v", err)
+		}
+		v.backUp(s).fails("No space left")
+		following := v.backUp(s, "--follow", "--full")
+		following.says("Trying again")
+		must(t, os.Remove(hog))
+		following.says("Following")
+		following.kill()
+		v.verify().succeeds("100 records")
+		if _, size := v.files(); size/800_000 != copies {
+			t.Fatalf("%d bytes are not %d copies", size, copies)
+		}
+	}
 }
 
 // They span more watches than a backup has open at once.

@@ -2,6 +2,7 @@
 //! entry each second. A run that is killed loses only the packs that no entry lists yet.
 
 use std::collections::VecDeque;
+use std::io;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Duration;
@@ -129,12 +130,16 @@ pub async fn back_up(
 const INTERRUPTED: &str = "interrupted before the backup was up to date; run it again to go on";
 
 impl Writer {
-    /// Once it is following, it outlasts any outage of the cluster or of the place.
+    /// Once it is following, it outlasts any outage of the cluster or of the place. Until then a
+    /// failure may come of a mistake in the command, so it waits only for room.
     async fn persist(&mut self) -> Result<()> {
         loop {
             let Err(error) = self.run().await else { return Ok(()) };
-            let is_following = self.options.follows && self.stored.borrow().is_some();
-            if !is_following || error.is::<Refusal>() || self.stop.is_cancelled() {
+            let may_pass = self.stored.borrow().is_some() || is_lack_of_room(&error);
+            if !(self.options.follows && may_pass)
+                || error.is::<Refusal>()
+                || self.stop.is_cancelled()
+            {
                 return Err(error);
             }
             (self.options.say)(format!("Trying again: {error:#}"));
@@ -185,7 +190,7 @@ impl Writer {
         };
         self.check_logs().await?;
         self.erasures = self.archive.erasures(&self.draft).await?;
-        if std::mem::take(&mut self.options.is_full) && self.draft.is_generation_whole() {
+        if self.options.is_full && self.draft.is_generation_whole() {
             self.draft.begin_generation();
         }
         (self.draft.writer, self.draft.written) = (Some(self.id), Time::now());
@@ -195,6 +200,7 @@ impl Writer {
             "{} ignores If-None-Match, so two backups could overwrite each other there",
             self.archive.place
         );
+        self.options.is_full = false;
         self.move_on();
         Ok(())
     }
@@ -403,6 +409,11 @@ impl Writer {
             }
         }
     }
+}
+
+fn is_lack_of_room(error: &anyhow::Error) -> bool {
+    let mut causes = error.chain().filter_map(|it| it.downcast_ref::<io::Error>());
+    causes.any(|it| matches!(it.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
 }
 
 fn is_of_another_log(note: BackupNote, log_id: u64) -> bool {

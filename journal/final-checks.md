@@ -82,7 +82,7 @@ But starved rounds cost more CPU and prove less, so none of the long runs ended.
 
 `TestAStandbyFullOfDeadValuesKeepsToItsQuota` failed: the standby held 128 MiB of values, where its quota and reserve allow 126.
 Its folder still had 65 MiB from before it was killed. In six seconds it had stored the log that overwrites those, and freed almost none. The machine spent a fifth of its time waiting for the disk.
-We did not find whether applying or cleaning was behind. **It is not fixed,** and the test is unchanged.
+We did not find whether applying or cleaning was behind. It was [fixed later](a-standbys-quota.md), and the test is unchanged.
 
 The other three judge times and rates. To see whether paced credit was the cause, we ran them twice with and twice without it, side by side on eight cores each. They are unfixed and unchanged too.
 

@@ -18,8 +18,11 @@ Those four (`heal`, `json-failovers-shards`, `full-acceptors`, `rolling-shards`)
 | `upkeep` | O7 | The harness kills `site-key change` after 2 s, and hands out the bundles. The command had committed but not yet saved its files, so the keepers got no key. The next try ended the change. | Held |
 | `moves` | H4 | A rebalance had made three of four moves in its 90 s. The median write took 1.9 s. | Held, in 60 s and not 505 |
 
-None is fixed, and no scenario was changed. The first two are in the [known issues](../docs/known-issues.md), and a pass does not clear the second, which is a race.
+The check fixed none, and changed no scenario. A pass does not clear the second, which is a race.
 For the first we guessed that a power cut had brought back the file that filled the disk, and synced its removal. It failed again, since the disk can also fill before the first write, so we took that back.
+
+The first four were fixed later. `--follow` waits for room from its start. A watch takes a closed shard for a silent one at every step, where it did so only when it confirmed its snapshot.
+`quiesce` stops Compact too, and `upkeep` kills the command once it has said to hand out the key.
 
 ## The campaign, at ebf8e997
 

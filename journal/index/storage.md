@@ -31,3 +31,4 @@
 - [counting-ranges](../counting-ranges.md): an exact count at any revision without a scan, the sweep's jumps, and RangeStream.
 - [passes-over-headers](../passes-over-headers.md): judging old rows on several threads, and what holds a pass at each size.
 - [old-data-and-golden-files](../old-data-and-golden-files.md): folders of an earlier release as fixtures, and pinning formats from their source.
+- [a-standbys-quota](../a-standbys-quota.md): why a standby outran its cleaning, and waiting at the quota without a deadlock.

@@ -3,6 +3,7 @@
 //! Each client has its own line, and spends its own part of the credit. Within that line its connections
 //! take turns by bytes, as in self-clocked fair queueing (Golestani, 1994). So a small write passes an import.
 //! A connection that has asked for less than its share goes first (Demers, Keshav and Shenker, 1989).
+//! Within a connection, small writes pass large ones. Requests that overlap have no promised order.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,7 +12,7 @@ use store::ClientId;
 
 use crate::messages::{RequestId, Write};
 
-/// So much of its share a connection may save up: a few records.
+/// So much of its share a connection may save up: a few records. A write that weighs more is large.
 const SAVED_BYTES_MAX: u64 = 32 << 10;
 
 pub(crate) struct Waiting {
@@ -38,10 +39,17 @@ struct Line {
     turns: BTreeSet<(u64, RequestId)>,
     /// The latest turn that was served, less what may be saved up.
     clock: u64,
-    /// The bytes and the last turn of each that has writes here.
-    connections: BTreeMap<u32, (usize, u64)>,
+    /// Those that have writes here.
+    connections: BTreeMap<u32, Connection>,
     /// The last turns of the others, unless the clock has passed them.
     absent: BTreeMap<u32, u64>,
+}
+
+struct Connection {
+    bytes: usize,
+    last_turn: u64,
+    /// What that would be without its large writes.
+    last_small_turn: u64,
 }
 
 impl Queue {
@@ -58,7 +66,7 @@ impl Queue {
     pub fn has_its_share(&self, client: ClientId, connection: u32, bytes_max: usize) -> bool {
         let Some(Line { connections, .. }) = self.lines.get(&client) else { return false };
         let share = bytes_max / self.lines.len() / connections.len();
-        self.bytes >= bytes_max && connections.get(&connection).is_some_and(|it| it.0 >= share)
+        self.bytes >= bytes_max && connections.get(&connection).is_some_and(|it| it.bytes >= share)
     }
 
     /// Removes a write that had arrived `by` then, and whose connection [has its share](Self::has_its_share).
@@ -89,12 +97,23 @@ impl Queue {
     pub fn insert(&mut self, waiting: Waiting) {
         let (id, weight) = (waiting.write.request_id, waiting.write.weight());
         let line = self.lines.entry(waiting.client).or_default();
-        let returning = |connection: &u32| (0, line.absent.remove(connection).unwrap_or(0));
-        let (bytes, turn) =
+        let returning = |connection: &u32| {
+            let last_turn = line.absent.remove(connection).unwrap_or(0);
+            Connection { bytes: 0, last_turn, last_small_turn: last_turn }
+        };
+        let Connection { bytes, last_turn, last_small_turn } =
             line.connections.entry(waiting.connection).or_insert_with_key(returning);
-        (*bytes, *turn) = (*bytes + weight, line.clock.max(*turn) + weight as u64);
-        line.turns.insert((*turn, id));
-        self.writes.insert(id, (*turn, waiting));
+        let advance = |turn: &mut u64| {
+            *turn = line.clock.max(*turn) + weight as u64;
+            *turn
+        };
+        let mut turn = advance(last_turn);
+        if weight as u64 <= SAVED_BYTES_MAX {
+            turn = advance(last_small_turn);
+        }
+        *bytes += weight;
+        line.turns.insert((turn, id));
+        self.writes.insert(id, (turn, waiting));
         self.bytes += weight;
     }
 
@@ -110,7 +129,8 @@ impl Queue {
     fn take(&mut self, id: RequestId, is_served: bool) -> Waiting {
         let (turn, waiting) = self.writes.remove(&id).expect("the caller has looked");
         let line = self.lines.get_mut(&waiting.client).expect("it had this write");
-        let (bytes, last) = line.connections.get_mut(&waiting.connection).expect("so had this");
+        let Connection { bytes, last_turn: last, .. } =
+            line.connections.get_mut(&waiting.connection).expect("so had this");
         line.turns.remove(&(turn, id));
         // It moves in steps, so that the absent are not gone through for every write.
         if is_served && turn > line.clock + SAVED_BYTES_MAX {
@@ -172,6 +192,15 @@ mod tests {
         let next = || Some(queue.serve(queue.next_of(CLIENT)?).write.request_id.0);
         assert_eq!(Vec::from_iter(std::iter::from_fn(next)), [8, 0, 1, 2, 3, 4, 5, 6, 7]);
         assert_eq!(queue.bytes(), 0);
+    }
+
+    #[test]
+    fn small_writes_pass_the_large_ones_of_their_connection_and_do_not_starve_them() {
+        let mut queue = Queue::default();
+        (0..2).for_each(|id| add(&mut queue, id, 0, 50 << 10));
+        (2..8).for_each(|id| add(&mut queue, id, 0, 22 << 10));
+        let next = || Some(queue.serve(queue.next_of(CLIENT)?).write.request_id.0);
+        assert_eq!(Vec::from_iter(std::iter::from_fn(next)), [2, 3, 0, 4, 5, 1, 6, 7]);
     }
 
     #[test]

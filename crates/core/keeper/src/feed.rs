@@ -67,6 +67,14 @@ struct Follower {
     last: Option<(Slot, Duration)>,
 }
 
+/// What a follower is to be sent of its next entries.
+#[derive(Debug, PartialEq)]
+enum Portion {
+    Whole,
+    Headers,
+    Nothing,
+}
+
 pub(crate) struct Subscription {
     id: u64,
     upstream: Option<KeeperId>,
@@ -166,7 +174,11 @@ impl Followers {
                 && follower.inflights.next() < committed
                 && let Some(room_bytes) = follower.unused_room_bytes()
             {
-                let is_outrun = follower.is_outrun(trim, committed, silence, now);
+                let is_outrun = match follower.portion(trim, committed, settings.timing(), now) {
+                    Portion::Whole => false,
+                    Portion::Headers => true,
+                    Portion::Nothing => break,
+                };
                 match log.excerpt(follower.inflights.next(), committed).at_most(room_bytes) {
                     Excerpt::InMemory(entries) if is_outrun => {
                         follower.send(id, without_values(entries), trim, now, out);
@@ -224,9 +236,9 @@ impl Followers {
         }
     }
 
-    /// Whether every follower has gone elsewhere. One that has not speaks at each heartbeat.
+    /// Whether every follower has gone elsewhere.
     pub fn have_left(&self, settings: &Settings, now: Duration) -> bool {
-        self.each.values().all(|follower| now - follower.heard_at > settings.timing().heartbeat * 2)
+        self.each.values().all(|follower| follower.has_left(settings.timing(), now))
     }
 
     /// The first slot that a follower can be given.
@@ -236,6 +248,22 @@ impl Followers {
 }
 
 impl Follower {
+    /// One that has not speaks at each heartbeat.
+    fn has_left(&self, timing: Timing, now: Duration) -> bool {
+        now - self.heard_at > timing.heartbeat * 2
+    }
+
+    fn portion(&self, trim: Slot, committed: Slot, timing: Timing, now: Duration) -> Portion {
+        if !self.is_outrun(trim, committed, timing.silence, now) {
+            Portion::Whole
+        } else if self.has_left(timing, now) {
+            // It may be acknowledging to another keeper, whose whole entries our headers would displace.
+            Portion::Nothing
+        } else {
+            Portion::Headers
+        }
+    }
+
     /// None if its window is full. An empty window takes one entry, however large.
     fn unused_room_bytes(&self) -> Option<usize> {
         let unused = (self.room_bytes as usize).checked_sub(self.inflights.bytes());
@@ -470,6 +498,20 @@ mod tests {
         assert_eq!(followers.each[&id].inflights.next(), Slot(50));
         followers.handle_follow(id, follow(), Duration::ZERO);
         assert_eq!(followers.each[&id].inflights.next(), Slot(10));
+    }
+
+    #[test]
+    fn a_follower_that_has_turned_elsewhere_is_sent_no_headers() {
+        let (mut followers, id) = (Followers::default(), KeeperId(1));
+        let follow =
+            Follow { subscription: 7, received: Slot(10), applied: Slot(10), room_bytes: u32::MAX };
+        followers.handle_follow(id, follow, Duration::ZERO);
+        let follower = followers.each.get_mut(&id).unwrap();
+        follower.inflights.sent(Slot(20), CROWDED_BYTES, Duration::ZERO);
+        let timing = Timing::for_election_timeout(Duration::from_millis(700));
+        let portions =
+            [1, 3].map(|it| follower.portion(Slot(10), Slot(20), timing, timing.heartbeat * it));
+        assert_eq!(portions, [Portion::Headers, Portion::Nothing]);
     }
 
     #[test]

@@ -8,7 +8,7 @@ use rand::Rng;
 
 use super::parts::{Keeper, context};
 use crate::messages::{Lead, Message};
-use crate::ranking::{Lack, lack_of, sort_best_first};
+use crate::ranking::{Lack, Resource, lack_of, sort_best_first};
 use crate::term::{Context, Term};
 
 /// After every other keeper, even by a clock that runs twice as fast.
@@ -54,6 +54,13 @@ impl Keeper {
             let Some(overdue) = outranked_for.checked_sub(doubled(wait, rival.vain_terms)) else {
                 continue;
             };
+            // A transfer crosses a slow link twice, with the last shares and with the order. The less
+            // hope that leaves of its ending in time, the less it is waited for.
+            let head_start = match (lack, leader) {
+                (Lack::Speed(Resource::Link), Some(leader)) => leader.link.time * 2,
+                _ => Duration::ZERO,
+            };
+            let overdue = overdue + head_start.min(self.limits.tick * 8);
             if own.is_some() && self.peers.others(now).any(|(id, _)| id == heir) {
                 return self.give_way((heir, rival), lack, now);
             } else if heir == self.settings.id && overdue >= self.limits.tick * 8 * turn {

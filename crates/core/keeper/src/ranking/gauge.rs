@@ -23,6 +23,7 @@ pub(super) struct Gauge {
     window_bytes: f64,
     /// Padding that is due and has not fitted, as the time in which it fell due.
     owed: Duration,
+    is_padded: bool,
 }
 
 #[derive(Clone)]
@@ -38,10 +39,15 @@ impl Gauge {
     pub fn owe(&mut self, elapsed: Option<Duration>, limits: &Limits) {
         let most = limits.tick * QUEUE_TICKS_MAX;
         self.owed = elapsed.map_or(Duration::ZERO, |it| (self.owed + it).min(most));
+        self.is_padded = elapsed.is_some();
     }
 
-    pub fn widen_to(&mut self, bytes: f64) {
+    /// Lets so many `bytes` be under way. Padding that is about to begin does so with a `head_start`.
+    pub fn hasten(&mut self, bytes: f64, head_start: Duration) {
         self.window_bytes = self.window_bytes.max(bytes);
+        if !self.is_padded {
+            self.owed = head_start;
+        }
     }
 
     /// A probe leaves. Returns its padding.

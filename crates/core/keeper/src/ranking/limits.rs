@@ -19,7 +19,10 @@ pub(crate) struct Limits {
     pub slow_disk: Duration,
     /// 400 ms: how long a leader must be slower than a rival.
     pub wait: Duration,
-    /// 1.05 s. An acceptor that has not answered, or a job that has not moved, has then stalled.
+    /// 600 ms. A job that has not moved then counts as a slow sync. With a trial's 400 ms and the
+    /// `wait`, it costs the lead after about the `grace`.
+    pub stalled_job: Duration,
+    /// 1.05 s. An acceptor that has not answered has then stalled.
     pub silence: Duration,
     /// 1.4 s: how long a leader must be less able than a rival. What is cured sooner is not worth an
     /// election.
@@ -45,6 +48,7 @@ impl Limits {
             slow_link: timing.heartbeat * 2,
             slow_disk: timing.heartbeat * 5,
             wait: timing.heartbeat * 8,
+            stalled_job: timing.heartbeat * 12,
             silence: timing.silence,
             grace: timeout * 2,
             hung: timing.stall,

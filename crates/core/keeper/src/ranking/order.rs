@@ -14,6 +14,9 @@ use crate::status::Trouble;
 const SLOWER_RATIO: u32 = 3;
 /// Each handover for want of values divides their number by this, so there are few.
 const MISSING_RATIO: u64 = 4;
+/// A standby that falls behind for a moment is fed headers alone. A leader rebuilds this many values
+/// from the acceptors in a few round trips, and serves meanwhile.
+const FEW_VALUES: u64 = 1024;
 /// Scores are up to a tick old, so keepers that are both current may seem this far apart.
 const NEAR_SLOTS: u64 = 256;
 
@@ -70,21 +73,30 @@ pub(crate) fn lack_of(leader: &Score, rival: &Score, limits: &Limits) -> Option<
     }
     // In the rest, the rival must be no worse in any way, and better in one.
     let is_worse = own.is_current && !its.is_current
-        || own.is_whole && !its.is_whole
+        || own.is_whole && !is_nearly_whole(rival)
         || own.takes_puts && !its.takes_puts
         || Resource::BOTH.iter().any(|&it| is_far_slower(it, rival, leader, limits));
     let slowness = |it: Resource| {
         (it.of(rival).passes_trial && is_far_slower(it, leader, rival, limits), Lack::Speed(it))
     };
+    // A few missing values are overlooked only beside a slow leader, which may be unable to send them.
+    let is_as_whole = own.is_whole <= its.is_whole;
     let lacks = [
         slowness(Resource::Disk),
         slowness(Resource::Link),
-        (!own.is_current && its.is_current, Lack::Ability("it has much to recover")),
+        (!own.is_current && its.is_current && is_as_whole, Lack::Ability("it has much to recover")),
         (!own.is_whole && its.is_whole || lacks_more, Lack::Ability("it has much to fetch")),
         // Equal disks fill moments apart, so the rival needs a margin.
-        (!own.takes_puts && its.takes_puts && rival.has_room, Lack::Ability("low on space")),
+        (
+            !own.takes_puts && its.takes_puts && rival.has_room && is_as_whole,
+            Lack::Ability("low on space"),
+        ),
     ];
     lacks.into_iter().find(|&(is_so, _)| is_so && !is_worse).map(|(_, lack)| lack)
+}
+
+pub(super) fn is_nearly_whole(score: &Score) -> bool {
+    score.ability.is_whole || score.missing_values.is_some_and(|it| it <= FEW_VALUES)
 }
 
 pub(crate) fn is_far_slower(
@@ -108,6 +120,13 @@ impl Resource {
         match self {
             Self::Disk => score.disk,
             Self::Link => score.link,
+        }
+    }
+
+    pub fn of_mut(self, score: &mut Score) -> &mut Reading {
+        match self {
+            Self::Disk => &mut score.disk,
+            Self::Link => &mut score.link,
         }
     }
 
@@ -183,6 +202,18 @@ mod tests {
         let lacking = |values| Score { missing_values: Some(values), ..score(0b10_1111, 1) };
         let lacks = [400, 100, 99].map(|values| lack(&lacking(400), &lacking(values)));
         assert_eq!(lacks, [None, None, Some(Lack::Ability("it has much to fetch"))]);
+    }
+
+    #[test]
+    fn a_few_missing_values_are_overlooked_only_beside_a_slow_leader() {
+        let lacking = |values| Score { missing_values: values, ..score(0b10_1111, 1) };
+        let lacks = [Some(FEW_VALUES), Some(FEW_VALUES + 1), None]
+            .map(|values| lack(&score(63, 300), &lacking(values)));
+        assert_eq!(lacks, [Some(Lack::Speed(Resource::Disk)), None, None]);
+        assert_eq!(lack(&lacking(Some(1)), &score(63, 300)), None);
+        for behind_or_full in [0b11_0111, 0b01_1111] {
+            assert_eq!(lack(&score(behind_or_full, 1), &lacking(Some(1))), None);
+        }
     }
 
     #[test]

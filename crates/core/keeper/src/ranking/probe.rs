@@ -21,8 +21,8 @@ const SYNC_TICKS: u32 = 4;
 /// TCP repairs most losses too soon for a probe to show them, yet with a tenth lost the 99th
 /// percentile of writes grows tenfold. So this part of the segments counts as a slow round trip.
 const SLOW_LOSS: f64 = 0.03;
-/// Nothing to a sound disk, and a fifth of a second at 5 MiB/s.
-const LEADER_WINDOW_BYTES_MIN: f64 = (1 << 20) as f64;
+/// Nothing to a sound disk, and 400 ms at 5 MiB/s. A rival has just synced twice this in 200 ms.
+const LEADER_WINDOW_BYTES_MIN: f64 = (2 << 20) as f64;
 
 pub(crate) struct Probe {
     limits: Limits,
@@ -145,7 +145,7 @@ impl Probe {
     /// It pads only once a rival has carried far more, so it need not start small.
     pub fn hasten_disk_padding(&mut self) {
         if self.disk_time() <= self.limits.wait {
-            self.disk.widen_to(LEADER_WINDOW_BYTES_MIN);
+            self.disk.hasten(LEADER_WINDOW_BYTES_MIN, self.limits.tick * SYNC_TICKS);
         }
     }
 
@@ -189,7 +189,7 @@ impl Probe {
 
     /// A job that has stalled counts as a sync that takes so long.
     pub fn disk_time(&self) -> Duration {
-        let has_stalled = self.stalled_for > self.limits.silence;
+        let has_stalled = self.stalled_for > self.limits.stalled_job;
         self.disk.time(self.clock).max(self.stalled_for * u32::from(has_stalled))
     }
 
@@ -298,6 +298,22 @@ mod tests {
     use paxos::Quorums;
 
     use super::*;
+
+    #[test]
+    fn a_leaders_first_padded_sync_is_large_and_the_next_is_not() {
+        let limits = Limits::of(Quorums::new(7, 3, 5, 5).unwrap(), Duration::from_millis(700));
+        let mut probe = Probe::new(limits, Duration::ZERO);
+        let sizes = [1, 2].map(|ticks| {
+            let now = limits.tick * ticks;
+            probe.hasten_disk_padding();
+            probe.disk.owe(Some(limits.tick), &limits);
+            let bytes = probe.disk.send(10 << 20, &limits, now);
+            probe.disk.answer(now, &limits, now + limits.tick);
+            bytes
+        });
+        assert_eq!(sizes[0], 2 << 20);
+        assert!(sizes[1] < 3 << 19, "{sizes:?}");
+    }
 
     #[test]
     fn a_wait_for_a_core_does_not_make_the_farthest_link_seem_slow() {

@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use paxos::Score;
+use paxos::{Ability, Score};
 
 use super::limits::Limits;
-use super::order::{Resource, is_far_slower};
+use super::order::{Resource, is_far_slower, is_nearly_whole};
 use super::probe::Probe;
 use super::trial::Trial;
 use crate::log::Log;
@@ -119,12 +119,14 @@ impl Scorer {
             let carried = self.carried[resource as usize].per_second(total, lately..lately, now);
             if own.ballot.is_none() {
                 // A keeper that could not take over has nothing to show.
+                let ability = Ability { is_whole: is_nearly_whole(own), ..own.ability };
                 let mut leader =
-                    scene.leader.filter(|it| it.ability <= own.ability).unwrap_or_default();
-                // A link that holds the leader back has a queue. If it is hardly slower than this idle
-                // one, something else does, and if that is a processor the padding would add to it.
-                leader.link.asks_for_trial &= trial.is_running()
-                    || leader.link.time > own.link.time * 3 / 2 + limits.tick / 3;
+                    scene.leader.filter(|it| it.ability <= ability).unwrap_or_default();
+                // A disk or link that holds the leader back has a queue. If it is hardly slower than this
+                // idle one, something else does, and if that is a processor the padding would add to it.
+                let usual = reading.time * 3 / 2 + resource.slow_time(limits) / 6;
+                let suspect = resource.of_mut(&mut leader);
+                suspect.asks_for_trial &= trial.is_running() || suspect.time > usual;
                 let padding = trial.take(resource, &leader, lag, limits, now);
                 let asked = resource.of(&leader);
                 // A lag takes time to show when the rate has just risen.

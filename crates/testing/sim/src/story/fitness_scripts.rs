@@ -100,6 +100,22 @@ fn a_hung_leader_gives_way_even_to_a_keeper_in_mid_refill() {
     assert_eq!((story.leader(), story.last_ballot()), (refilled, ballot + 1));
 }
 
+#[test]
+fn a_slow_leader_gives_way_to_a_keeper_that_lacks_a_few_values() {
+    let (mut story, [leader, damaged, other]) = with_an_archive();
+    story.world.kill(Node::Keeper(damaged));
+    let host = &mut story.world.keepers[usize::from(damaged.0)];
+    host.lose_value_file(&value_files(&*host.machine.disk)[0]);
+    story.world.cx.network.starved.push(damaged);
+    story.world.start(Node::Keeper(damaged));
+    story.wait(3 * SECOND);
+    assert!(story.world.keepers[usize::from(damaged.0)].status(&story.world.cx).unwrap().unfit);
+    story.afflict([leader, other].map(Node::Keeper), Fault::Sync(600 * MS));
+    story.world.call(usize::from(leader.0), true);
+    story.require_heir(&[damaged], Fault::Sync(600 * MS));
+    story.require_no_election(10 * SECOND, Fault::Sync(600 * MS));
+}
+
 /// They cannot catch up, since it is the leader that would have to read the log for them.
 #[test]
 fn a_hung_leader_gives_way_to_a_keeper_that_is_far_behind() {

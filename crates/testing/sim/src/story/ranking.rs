@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use config::Tuning;
-use keeper::Input;
+use keeper::{Input, Lane};
 use liar::{Lie, Loot, Plot};
 use paxos::KeeperId;
 use rand::RngExt;
@@ -67,6 +67,34 @@ fn one_stall_of_a_shared_disk_brings_little_padding() {
     story.require_no_election(6 * SECOND, Cured);
     let padding_bytes: u64 = story.world.keepers.iter().flat_map(|host| &host.probes).sum();
     assert!(padding_bytes < 64 << 20, "{padding_bytes}");
+}
+
+#[test]
+fn a_leader_that_waits_for_its_acceptors_has_no_disk_tried() {
+    let mut story = calm(Tuning { window_bytes: 4000, ..Tuning::default() }, |scenario| {
+        scenario.is_only_shard = true;
+        scenario.workload.pause_max = 40 * MS;
+        scenario.workload.value_bytes_max = 3000;
+    });
+    story.require_service("the first start");
+    story.afflict(acceptors(1..=7), Sync(300 * MS));
+    story.require_no_election(6 * SECOND, Sync(300 * MS));
+    let padding_bytes: u64 = story.world.keepers.iter().flat_map(|host| &host.probes).sum();
+    assert_eq!(padding_bytes, 0);
+}
+
+#[test]
+fn a_stalled_job_or_a_slow_link_soon_costs_the_lead() {
+    for (fault, millis_max) in [(Jobs(Lane::Executor, NEVER), 1750), (Delay(300 * MS), 1350)] {
+        let mut story = busy();
+        let (ballot, began) = (story.highest_ballot(), story.world.cx.now);
+        story.afflict([Node::Keeper(story.leader())], fault);
+        while story.highest_ballot() == ballot {
+            assert!(story.world.cx.now - began < millis_max * MS, "no campaign with {fault:?}");
+            story.wait(10 * MS);
+        }
+        println!("{fault:?}: a campaign after {:?}", story.world.cx.now - began);
+    }
 }
 
 #[test]

@@ -9,6 +9,7 @@
 - [slow-leaders](../slow-leaders.md): replacing a leader that is slow and not dead, without passing the lead round under overload.
 - [one-ranking](../one-ranking.md): one probe and one ranking in place of forty rules, and why equal machines now keep their leader.
 - [steady-on-a-crowded-machine](../steady-on-a-crowded-machine.md): resends that were no losses, and trials that caused the slowness they tested for.
+- [replacing-a-slow-leader-sooner](../replacing-a-slow-leader-sooner.md): where three seconds went, and a healthy standby that lacked values.
 - [slow-elections](../slow-elections.md): electing a leader when a needed acceptor takes seconds to sync.
 - [honest-status](../honest-status.md): going by what clients are told.
 - [after-a-partition](../after-a-partition.md): why clients still waited after the network had recovered.

@@ -21,7 +21,7 @@ We traced it on 12 cores of a shared 32-core VM. Six cases fill those, which is 
 | The drain and the order each crossed the slow link. | The rival's wait for them is shorter by twice the link's time. | 0.25 to 0.4 s became 0 to 0.1. Unknown outcomes stayed at about 20 a run. |
 | A capped disk's time stayed near the limit of 250 ms, since the first padded sync had 0.5 MB and the next 1 MiB. | The first has 2 MiB. | The slowest verdict fell from 1.6 to 1.4 s, in few runs. |
 | The put shared a connection with writes of 120 KB. | Small writes pass large ones. A connection that is greedy with both sizes can get more than its share, but under twice that. | The put takes 0.1 to 0.8 s. |
-| Healthy clusters were short of credit for want of CPU, so each standby padded the shared disk at 32 MiB/s or more. In 14 of 18 runs the heir did so at the fault. | The rule for links now holds for disks: no trial unless the leader's is plainly slower. | 3 of 30. In the simulator, 6 s of slow acceptors brought 335 MB of padding, and now none. |
+| Healthy clusters were short of credit for want of CPU, so each standby padded the shared disk at 32 MiB/s or more. In 12 of 18 runs the heir did so at the fault. | The rule for links now holds for disks: no trial unless the leader's is plainly slower. | 3 of 30. In the simulator, 6 s of slow acceptors brought 335 MB of padding, and now none. |
 | One run with blocked reads took 7.5 s. The heir lacked values, and neither other keeper could read them. So it counted as worse until the leader had hung. | Up to 1,024 missing values are overlooked beside a slow leader. | Too rare to time. It has a story in the simulator. |
 | Healthy standbys at times lack values for 0.1 s. A keeper goes on feeding one that has left it for 1.05 s. We saw it take 12 MB without an acknowledgement for a crowded link, and send headers alone. | One that has been silent for two heartbeats is sent no bare headers. | Too rare to time. That this caused the 7.5 s is a guess. |
 

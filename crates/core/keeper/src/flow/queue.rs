@@ -48,7 +48,7 @@ struct Line {
 struct Connection {
     bytes: usize,
     last_turn: u64,
-    /// What that would be without its large writes.
+    /// What that would be without the large writes that it has here.
     last_small_turn: u64,
 }
 
@@ -129,7 +129,7 @@ impl Queue {
     fn take(&mut self, id: RequestId, is_served: bool) -> Waiting {
         let (turn, waiting) = self.writes.remove(&id).expect("the caller has looked");
         let line = self.lines.get_mut(&waiting.client).expect("it had this write");
-        let Connection { bytes, last_turn: last, .. } =
+        let Connection { bytes, last_turn: last, last_small_turn } =
             line.connections.get_mut(&waiting.connection).expect("so had this");
         line.turns.remove(&(turn, id));
         // It moves in steps, so that the absent are not gone through for every write.
@@ -137,8 +137,13 @@ impl Queue {
             line.clock = turn - SAVED_BYTES_MAX * 3 / 4;
             line.absent.retain(|_, last| *last > line.clock);
         }
-        self.bytes -= waiting.write.weight();
-        *bytes -= waiting.write.weight();
+        let weight = waiting.write.weight();
+        self.bytes -= weight;
+        *bytes -= weight;
+        // Otherwise each large write would wait longer than the one before it.
+        if weight as u64 > SAVED_BYTES_MAX {
+            *last_small_turn = (*last_small_turn + weight as u64).min(*last);
+        }
         if line.turns.is_empty() {
             self.lines.remove(&waiting.client);
         } else if *bytes == 0 {
@@ -201,6 +206,21 @@ mod tests {
         (2..8).for_each(|id| add(&mut queue, id, 0, 22 << 10));
         let next = || Some(queue.serve(queue.next_of(CLIENT)?).write.request_id.0);
         assert_eq!(Vec::from_iter(std::iter::from_fn(next)), [2, 3, 0, 4, 5, 1, 6, 7]);
+    }
+
+    /// Each write that leaves is followed by another of its size.
+    #[test]
+    fn a_large_writes_wait_does_not_grow_beside_endless_small_ones() {
+        let mut queue = Queue::default();
+        add(&mut queue, 0, 0, 256 << 10);
+        (1..=20).for_each(|id| add(&mut queue, id, 0, 8 << 10));
+        let mut passed_bytes = 0;
+        for id in 21..5000 {
+            let bytes = queue.serve(queue.next_of(CLIENT).unwrap()).write.command.len();
+            passed_bytes = if bytes > 8 << 10 { 0 } else { passed_bytes + bytes };
+            assert!(passed_bytes < 512 << 10, "at write {id}");
+            add(&mut queue, id, 0, bytes);
+        }
     }
 
     #[test]

@@ -33,8 +33,9 @@ So with two cores in all, the test did not stage what it judges, "links that car
 
 ## The test now
 
-The twenty nodes are held to two cores, and the test's process may use two more. The load, the links and the limit of 109 are unchanged. Six runs of six passed, with 170 to 200 saved.
-**The nodes do have more CPU than before,** since the load no longer takes half of theirs. So the last row is a second test, `TestAnOverloadedSlowLinkStillSavesWritesOnOneCore`.
+The twenty nodes are held to two cores, and the test's process may use two more. The load, the links and the limit of 109 are unchanged.
+That alone gave the nodes 1.9 cores where they had had 1.2, and [an independent check](../promise-check-11.md) called it looser. On its advice an idle third cluster shares their cores.
+They then get 1.3, and four runs of four saved 186 to 217. The table's last row is a second test, `TestAnOverloadedSlowLinkStillSavesWritesOnOneCore`.
 
 ## What is left of SL9
 

@@ -31,6 +31,9 @@ type Options struct {
 	AsInit  bool           // the limits and partitions that `blindlog init` writes
 	Tuning  map[string]any // keys of cluster.toml's [tuning] table
 	Cores   int            // if not zero, the nodes share only this many of the test's cores
+	// Without shards or spares: no relays, and so no cuts. With relays, such a cluster's first
+	// `apply` changes every node's address, which ends all links and may cause an election.
+	Direct bool
 
 	Shards         int  // one if zero
 	PartitionDepth int  // needs shards
@@ -234,7 +237,7 @@ func (c *Cluster) configure(options Options) error {
 		from.dir = c.Dir
 		for i, to := range c.Nodes {
 			address := to.Address
-			if to != from {
+			if to != from && !options.Direct {
 				listener, err := c.ports.listen(string(text))
 				if err != nil {
 					return err

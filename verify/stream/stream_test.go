@@ -144,7 +144,7 @@ func TestAStreamGivesWhatRangeDoes(t *testing.T) {
 
 func TestAStreamThatIsReadSlowly(t *testing.T) {
 	const records = 8000
-	c := cluster.ForTest(t, cluster.Options{})
+	c := cluster.ForTest(t, cluster.Options{Direct: true})
 	client := connect(t, c, c.Keepers()[0])
 	load(t, client, records, mixed)
 	// Some ten megabytes are under way before the keeper must wait for the client.

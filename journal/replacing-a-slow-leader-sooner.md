@@ -41,8 +41,6 @@ The runs did not alternate, the sets of four differed, and other tests had the V
 
 - **A shorter drain on a slow link.** The order still had to cross it, so the step took 0.1 to 0.35 s.
 - **A shorter wait or warm-up.** They take 0.7 s of every case, but are also all that keeps one stall from costing an election.
-- **A cheaper `status`.** It takes 64 ms of CPU, over half of that to seed `aws-lc` from the processor's jitter. Polling six clusters so takes up to 0.8 cores.
-  `AWS_LC_SYS_NO_JITTER_ENTROPY=1` builds without that source of randomness. We did not try it.
 - **Another way for the test to find the leader.** Its polling counts against the limit, but leaving that out would loosen the test.
 
 ## What is left

@@ -119,3 +119,9 @@ Against etcd 3.4.23 itself, with eight goroutines whose watches were refused, 10
 
 In the same run `TestTheTrailOutlivesEveryKeeperAndShowsWhatACrashMayHaveDropped` failed, because a forged seal passed. The test set the first shard's link to zeros.
 By reading, only a seal with no page in that shard passes so, and its real link is zeros. Keepers send their pages to the shards in turn, so that can happen early on. The test now forges the first link that there is.
+
+## An `apply` that moved every node
+
+`TestAStreamThatIsReadSlowly` failed once, because a stream and a Range differed in `raft_term` alone. There had been an election between them, on an idle machine.
+In the plain harness each node's file has the addresses of its relays, and the administrator's has the real ones. So the test's `apply` of one right also moved every node, and ended every link.
+That test now runs without relays, which it never used, and still compares whole headers. A few other tests apply in the same way, and then issue a certificate. They have not failed so, and are unchanged.

@@ -125,3 +125,10 @@ By reading, only a seal with no page in that shard passes so, and its real link 
 `TestAStreamThatIsReadSlowly` failed once, because a stream and a Range differed in `raft_term` alone. There had been an election between them, on an idle machine.
 In the plain harness each node's file has the addresses of its relays, and the administrator's has the real ones. So the test's `apply` of one right also moved every node, and ended every link.
 That test now runs without relays, which it never used, and still compares whole headers. A few other tests apply in the same way, and then issue a certificate. They have not failed so, and are unchanged.
+
+## A cut before the first configuration
+
+`TestOnlyAFewRequestsWaitOutALongCut` failed once: its calls waited for the whole `request_timeout`. The standby's folder had no note of the log's life, and the other keepers wrote theirs half a second after the cut.
+So it was cut off while the cluster was still being founded. A keeper that has never heard of a configuration cannot check rights. It holds each call until the timeout, ahead of the queues that the test judges.
+That is unchanged, and is in the known issues. A [quicker `status`](an-idle-cluster.md) made the race likelier, and any test that begins with a fault could meet it.
+The harness now hands over a new cluster only when every keeper has that note.

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"os/exec"
@@ -157,7 +158,21 @@ func (c *Cluster) boot(options Options) (err error) {
 	if err := errors.Join(c.Nodes.Wipe(), c.ForgetBeginning(), c.Nodes.confine(options.Cores), c.Nodes.Start()); err != nil {
 		return err
 	}
+	if err := c.await("the first configuration at every keeper", func(survey) bool { return c.isFounded() }); err != nil {
+		return err
+	}
 	return c.AwaitHealthy()
+}
+
+// isFounded says whether every keeper has noted the log's life, which comes with the first
+// configuration. Until then a keeper may stand by, but it holds every call.
+func (c *Cluster) isFounded() bool {
+	for _, keeper := range c.Keepers() {
+		if notes, _ := fs.Glob(os.DirFS(keeper.Data()), "*.life"); len(notes) == 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // ForgetBeginning removes the keepers' notes that the log has begun, which are beside cluster.toml.

@@ -1,6 +1,6 @@
 # A standby's quota
 
-`TestAStandbyFullOfDeadValuesKeepsToItsQuota` [failed once](final-checks.md#the-last-full-check), on a busy disk. It allows a standby its quota and a reserve of 8 MiB.
+`TestAStandbyFullOfDeadValuesKeepsToItsQuota` [failed once](final-checks.md#a-full-check-on-a-slow-vm), on a busy disk. It allows a standby its quota and a reserve of 8 MiB.
 
 ## The cause
 

@@ -76,7 +76,7 @@ The model's long searches, at 7187d96c. `paxos` has not changed since. *Seven* s
 We then ran `./check`, the campaign, the seeds and five builds side by side, at a load average of up to 500. That did bring out [two faults of tests](tests-that-failed-now-and-then.md#a-client-that-never-closed), one of which would have hung CI.
 But starved rounds cost more CPU and prove less, so none of the long runs ended. They need a machine to themselves, one after another.
 
-## The last full check
+## A full check on a slow VM
 
 **`./check` at b7e00fdd failed four tests.** It had the VM to itself, but that VM was slow: 45 minutes with nothing to build, where d3f333aa had taken 36 on another and passed all four.
 
@@ -94,7 +94,38 @@ The other three judge times and rates. To see whether paced credit was the cause
 
 So they fail without pacing too. Two runs cannot show whether it makes them more or less likely.
 
+## After CI failed again
+
+CI failed four tests at 0c3252eb, two of them among those above. This time we took each failure to its cause, on cores that nothing else used.
+
+| test | cause | what changed |
+|---|---|---|
+| The overloaded link | [It starved its own relays](bugs/an-overload-without-cpu.md). | The test |
+| The slow leader | [Several waits added up](replacing-a-slow-leader-sooner.md). | The product |
+| The slowest disks | [Challenges, and small runs](bugs/small-runs-on-slow-disks.md). | The product, and the staged disk |
+| The standby's quota | Nothing made a standby wait there. | The product |
+| The lines that `dev` prints | `grep` fails if a file vanishes, even beside a match. The line then said "no acceptor has it". | The product |
+| Refusals of bursts | Not reproduced. The relay's long turns, or a stall of the real disk, can each fail it. | The harness |
+
+`./check` at e025f558 passed all six, and all 236 isolated tests. It failed three others: a row in the wrong table of the known issues, and
+[two races in the harness](tests-that-failed-now-and-then.md#an-apply-that-moved-every-node). No Rust changed after it.
+
+**The whole promise check held at e025f558.** It ran 121 scenarios with seed 30100, ten at a time on 30 cores, in 907 s. Of 123 promises 103 held, none broke, and 20 were not checked.
+One of those 20, the latency after healing, could not be judged on so busy a machine.
+
+**Its speed.** 85e9ba8f and a8e91248 ran in turn on a quiet 32-core VM, with `scripts/measure --wan --load 200000`, for 3 s at each rate.
+Both did worse than on the VM of [the manual's figures](../docs/performance.md). We did not time these fixes one by one, or against the build before them.
+
+| load | figure | a8e91248 | 85e9ba8f |
+|---|---|--:|--:|
+| 40,000 a second, in memory | p99, ms | 129; 62; 55 | 49; 48; 45 |
+| 50,000 | p99, ms | ∞; 152; 66 | 76; 62; 49 |
+| 80,000 | thousands saved | 46; 46; 49 | 52; 59; 63 |
+| | p99 of those saved, ms | 189; 165; 206 | 327; 1,122; 1,195 |
+| The peak, with acceptors on the disk | p99, ms | 235; 89; 188 | 107; 82; 85 |
+| | µs a request | 340; 304; 319 | 350; 344; 340 |
+
 ## Not run
 
-Most of the campaign: [the tenth check](promise-check-10.md) has what ran, and the five scenarios of the promise check that failed. The whole list of mutants since e469c044. The ten-minute peak on the last build.
-The README's commands in a fresh clone of the last build.
+On the last build: the campaign, the long searches of the model and the simulator, the ten-minute peak, and the README's commands in a fresh clone.
+The whole list of mutants last ran at e469c044. The 17 that came with these fixes apply to the code, but were not run.

@@ -53,3 +53,20 @@ By reading, we found no way to lose a write, answer wrongly, deadlock or leak. W
 **Nothing that we read needs one connection's overlapping writes in order.** A load sends one step at a time for each key, and awaits leases and marks before their rows.
 A restore of a prefix edits each key once. A restored trail's pages are only promised to be about in order, and its last step can now pass the others.
 Retries and a lease's calls may already come over different connections, which never had an order.
+
+## Two later changes
+
+Two tests then failed in a full check, and were changed. A reader who wrote neither change compared [the diagnoses](tests-that-failed-now-and-then.md#an-apply-that-moved-every-node) with the code and the failed clusters' logs and folders. We ran nothing, and did not see the tests' own output.
+
+| commit | evidence | verdict |
+|---|---|---|
+| a70171b1 | The applied file had other addresses than a keeper's own. The leader's links closed 5 ms after it was written, and another keeper led 41 ms after the refusal that precedes the two reads. | The test was wrong: `raft_term` may change at an election. As strict, with the same assertions. It no longer meets a change of addresses by accident. |
+| 85e9ba8f | Only keeper-a2 has no `.life` file. Its links timed out 1.5 s after the first leader began, so it was cut off at about that beginning. The other nodes' notes are 0.5 to 0.6 s later. The check of rights awaits a configuration. | The test began too early for the queues that it judges. As strict about those: its limits, load and cut are the same. But it met a real fault, which is in the known issues, **unfixed and with no test**. |
+
+**The note does not prove that the configuration has come.** A keeper also writes it when any link names the life (`take_life`), ahead of that link's next message.
+So the race is much narrower, but not closed. What is left can fail the test, and cannot make it pass wrongly.
+
+We found no caller that the new wait would hang or break, and it gives up after 90 s.
+Keepers pass the configuration to all others, also to one with no seat. Spares are not among the nodes awaited, and a pool's folders are set before the wait.
+There is one note for a node, however many shards it has, and it is empty and outside any quota. Upgrades begin with this build, and `scripts/import-earlier` uses an older one only as its source.
+A `BLINDLOG_BIN` from before 0e4dc732 writes no note, so the harness can no longer start one.

@@ -131,4 +131,4 @@ That test now runs without relays, which it never used, and still compares whole
 `TestOnlyAFewRequestsWaitOutALongCut` failed once: its calls waited for the whole `request_timeout`. The standby's folder had no note of the log's life, and the other keepers wrote theirs half a second after the cut.
 So it was cut off while the cluster was still being founded. A keeper that has never heard of a configuration cannot check rights. It holds each call until the timeout, ahead of the queues that the test judges.
 That is unchanged, and is in the known issues. A [quicker `status`](an-idle-cluster.md) made the race likelier, and any test that begins with a fault could meet it.
-The harness now hands over a new cluster only when every keeper has that note.
+The harness now hands over a new cluster only when every keeper has that note. That [narrows the race](promise-check-11.md#two-later-changes), but does not close it.

@@ -108,7 +108,7 @@ CI failed four tests at 0c3252eb, two of them among those above. This time we to
 | Refusals of bursts | Not reproduced. The relay's long turns, or a stall of the real disk, can each fail it. | The harness |
 
 `./check` at e025f558 passed all six, and all 236 isolated tests. It failed three others: a row in the wrong table of the known issues, and
-[two races in the harness](tests-that-failed-now-and-then.md#an-apply-that-moved-every-node). No Rust changed after it.
+[two races in the harness](tests-that-failed-now-and-then.md#an-apply-that-moved-every-node). No Rust changed after it. At 85e9ba8f the four stages of Go tests then passed whole, the isolated ones for a second time.
 
 **The whole promise check held at e025f558.** It ran 121 scenarios with seed 30100, ten at a time on 30 cores, in 907 s. Of 123 promises 103 held, none broke, and 20 were not checked.
 One of those 20, the latency after healing, could not be judged on so busy a machine.

@@ -38,7 +38,7 @@ pub use layout::{Node, PublicKey, Role, Zone};
 pub use partition::Partitioning;
 pub use placement::{rebalance, with_shards};
 pub use plan::{Load, Plan};
-pub use protocol::PROTOCOLS;
+pub use protocol::{PROTOCOLS, is_upgraded};
 pub use revocations::{Revocation, node_subject};
 pub use rules::{SHARDS_MAX, Violation};
 pub use shard::{Move, Shard};

@@ -7,7 +7,12 @@
 use std::ops::RangeInclusive;
 
 /// At most two.
-pub const PROTOCOLS: RangeInclusive<u32> = 12..=12;
+pub const PROTOCOLS: RangeInclusive<u32> = 12..=13;
+
+/// Whether a cluster with this protocol in force may send and store what the release before cannot read.
+pub fn is_upgraded(protocol: u32) -> bool {
+    protocol >= *PROTOCOLS.end()
+}
 
 /// Of a file that names none.
 pub(crate) fn first() -> u32 {

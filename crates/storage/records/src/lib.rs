@@ -86,6 +86,7 @@ const READ_TXN_KEYS_MAX: usize = 16 << 20;
 /// The record store's state machine. All that bears on its answers is in the store's rows.
 pub struct Records {
     retention: Box<dyn Fn() -> Retention + Send + Sync>,
+    is_upgraded: Box<dyn Fn() -> bool + Send + Sync>,
     /// The age that it last asked for. Asking takes a tenth of a put's time.
     history_age: Mutex<Duration>,
     pace: Pace,
@@ -108,6 +109,7 @@ impl Records {
         let ids = Ids::new(IdLimits::default());
         Self {
             retention,
+            is_upgraded: Box::new(|| true),
             history_age,
             pace: Pace::default(),
             upcoming: Upcoming::default(),
@@ -117,6 +119,16 @@ impl Records {
             has_branches: true,
             shard_key: None,
         }
+    }
+
+    /// While `is_upgraded` says no, it stores nothing that the release before cannot read.
+    pub fn with_upgrade(self, is_upgraded: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        Self { is_upgraded: Box::new(is_upgraded), ..self }
+    }
+
+    /// See [`config::is_upgraded`].
+    pub fn is_upgraded(&self) -> bool {
+        (self.is_upgraded)()
     }
 
     /// In a cluster that never [marks a branch](mark_branch), commands need not look for one.

@@ -143,10 +143,11 @@ async fn prepare_keeper(
 ) -> Result<(keeper_server::Host, impl Future<Output = Result<()>>)> {
     let has_branches = cluster.partitioning.has_branches();
     let records = move |identity: &net::Identity| {
-        let (identity, audited) = (identity.clone(), identity.clone());
+        let (identity, audited, upgraded) = (identity.clone(), identity.clone(), identity.clone());
         let trail = trail::Ledger::following(move || trail_retention(&audited));
         let retention = move || retention(&identity);
         Records::following(retention)
+            .with_upgrade(move || config::is_upgraded(upgraded.view().protocol()))
             .with_trail(trail)
             .with_branches(has_branches)
             .with_shard_key(shard_key.clone())

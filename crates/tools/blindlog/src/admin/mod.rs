@@ -5,5 +5,6 @@ pub mod consent;
 pub mod editor;
 pub mod file;
 pub mod issuer;
+pub mod prefix;
 pub mod progress;
 pub mod room;

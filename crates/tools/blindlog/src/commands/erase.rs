@@ -18,6 +18,7 @@ use tokio::time::sleep;
 use transfer::Source;
 
 use crate::admin::consent;
+use crate::admin::prefix::PrefixGuard;
 use crate::health::census::Census;
 use crate::health::survey::Survey;
 use crate::output::{counted, say, table};
@@ -36,6 +37,8 @@ pub struct Args {
     /// Erase the keys that begin with this, such as patient/7/
     #[arg(long, value_parser = prefix, required_unless_present = "status")]
     prefix: Option<String>,
+    #[command(flatten)]
+    guard: PrefixGuard,
     /// Return once no client can read them. They leave the disks all the same
     #[arg(long)]
     no_wait: bool,
@@ -52,6 +55,7 @@ pub async fn run(args: Args) -> Result<()> {
     let shards = Source::of_each_shard(&cluster)?;
     let newest = match &args.prefix {
         Some(prefix) => {
+            args.guard.check(prefix)?;
             confirm(prefix, &shards, args.yes).await?;
             erase(prefix, &shards).await?.into_iter().map(Some).collect()
         }
@@ -78,32 +82,9 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 async fn confirm(prefix: &str, shards: &[Source], has_consented: bool) -> Result<()> {
-    let count = async |key: &str, end: Bytes| {
-        let each = shards.iter().map(|it| it.count_between(key.to_owned().into(), end.clone()));
-        anyhow::Ok(try_join_all(each).await?.into_iter().sum::<i64>() as usize)
-    };
-    let all = count(prefix, prefix_end(prefix.as_bytes())).await?;
-    if prefix.ends_with(char::is_alphanumeric) {
-        let folder = format!("{prefix}/");
-        let within = count(&folder, prefix_end(folder.as_bytes())).await?;
-        let others = all.saturating_sub(within + count(prefix, Bytes::new()).await?);
-        // The patient's own records may be deleted already.
-        let spans: &[_] = match prefix.ends_with(char::is_numeric) {
-            true => &[['0', ':']],
-            false => &[['A', '['], ['a', '{']],
-        };
-        let mut cuts_a_name = false;
-        for [from, to] in spans {
-            cuts_a_name |=
-                count(&format!("{prefix}{from}"), format!("{prefix}{to}").into()).await? > 0;
-        }
-        ensure!(
-            others == 0 || within == 0 && !cuts_a_name,
-            "nothing was changed: {prefix:?} covers {} under {folder:?}, and {others} more whose \
-             names only begin alike. Did you mean {folder:?}?",
-            counted(within, "record")
-        );
-    }
+    let (start, end) = (Bytes::from(prefix.to_owned()), prefix_end(prefix.as_bytes()));
+    let counts = shards.iter().map(|it| it.count_between(start.clone(), end.clone()));
+    let all = try_join_all(counts).await?.into_iter().sum::<i64>() as usize;
     let summary =
         format!("{} under {prefix:?} for good, and all history there", counted(all, "record"));
     if has_consented {

@@ -9,6 +9,7 @@ use clap::builder::NonEmptyStringValueParser;
 use config::Cluster;
 
 use crate::admin::consent;
+use crate::admin::prefix::PrefixGuard;
 use crate::output::{counted, say};
 
 #[derive(clap::Args)]
@@ -30,12 +31,15 @@ pub struct Args {
     /// Make only the keys that begin with this what they were, such as patient/7/
     #[arg(long, value_parser = NonEmptyStringValueParser::new())]
     prefix: Option<String>,
+    #[command(flatten)]
+    guard: PrefixGuard,
     /// Do not ask before overwriting or deleting records under the prefix, or using another cluster's
     #[arg(long, short)]
     yes: bool,
 }
 
 pub async fn run(args: Args) -> Result<()> {
+    args.prefix.iter().try_for_each(|it| args.guard.check(it))?;
     let cluster = Cluster::load(&args.config)?;
     let mut plan = Plan::make(Archive::open(args.from, &args.key_file).await?, args.at).await?;
     plan.honour_erasures_of(&cluster).await?;

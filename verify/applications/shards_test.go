@@ -1,6 +1,7 @@
 package applications
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -48,5 +49,39 @@ func TestOnlyTheNamedPrefixesAreSpreadAndNoAnswerDependsOnTheHash(t *testing.T) 
 	}
 	if files := c.Acceptors().FilesHolding([]byte("patient/")); len(files) > 0 {
 		t.Fatalf("the prefix can be read in %v", files)
+	}
+}
+
+// AP4
+func TestARequestThatNamesAShardActsOnlyThere(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{AsInit: true, Shards: 2})
+	client := connect(t, c, c.Keepers()...)
+	const key = "patient/7/allergy"
+	first := do(t, client, clientv3.OpGet("unspread")).Get().Header.ClusterId
+	home := do(t, client, clientv3.OpPut(key, "nuts")).Put().Header.ClusterId - first
+	in := func(ctx context.Context, shard uint64) context.Context {
+		return metadata.AppendToOutgoingContext(ctx, "blindlog-shard", fmt.Sprint(shard))
+	}
+	for shard, wanted := range map[uint64]int64{home: 1, 1 - home: 0} {
+		for _, prefix := range []string{"patient/7/", "patient/"} {
+			var found clientv3.OpResponse
+			await(t, func(ctx context.Context) (err error) {
+				found, err = client.Do(in(ctx, shard), together(clientv3.OpGet(prefix, clientv3.WithPrefix())))
+				return err
+			})
+			if count := found.Txn().Responses[0].GetResponseRange().Count; count != wanted {
+				t.Fatalf("a transaction counted %d under %s in shard %d", count, prefix, shard)
+			}
+		}
+	}
+	put := clientv3.OpPut(key, "none")
+	for _, write := range []clientv3.Op{put, together(put), clientv3.OpDelete(key)} {
+		if _, err := client.Do(in(bounded(t), 1-home), write); !strings.Contains(fmt.Sprint(err), "a key of another shard") {
+			t.Fatalf("a write for the other shard got %v", err)
+		}
+	}
+	if kept := do(t, client, clientv3.OpGet(key)).Get().Kvs; len(kept) != 1 || kept[0].Version != 1 {
+		t.Fatalf("the record is %v", kept)
 	}
 }

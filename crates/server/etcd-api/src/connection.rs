@@ -311,16 +311,19 @@ impl Connection {
         let permit = audit::unless_failed(permit, &mut entry)?;
         let (is_read, client) =
             (request.is_read_only(), (caller.proof.cert.bearer.name(), quota.client));
-        let id = if is_read { Ok(None) } else { metadata.request_id(client, &request, &message) };
-        let id = audit::unless_failed(id.map_err(errors::rejected), &mut entry)?;
+        let ids = match is_read {
+            true => Ok(Vec::new()),
+            false => metadata.request_ids(client, &request, &message, || api.is_upgraded()),
+        };
+        let ids = audit::unless_failed(ids.map_err(errors::rejected), &mut entry)?;
         // Kept as it came: decoded, a nested transaction is thirty times the size.
         let read = is_read.then_some(message);
-        let terms = Terms { deadline: metadata.deadline, id: id.as_ref(), shard: metadata.shard };
+        let terms = Terms { deadline: metadata.deadline, ids: &ids, shard: metadata.shard };
         let mut answer = api.kv(request, permit, quota, terms, meter).await;
         let Some(read) = read else {
             entry.end(audit::ending_of_kv(method, &answer));
             // With an id, a library may send it again as often as it likes.
-            return if id.is_some() {
+            return if !ids.is_empty() {
                 answer
             } else {
                 answer.map_err(|it| metadata.library.error_of_write(it))

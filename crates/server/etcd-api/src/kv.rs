@@ -26,6 +26,11 @@ use crate::{Api, errors};
 const SURVEYS_MAX: usize = 256;
 
 impl Api {
+    /// See [`config::is_upgraded`].
+    pub fn is_upgraded(&self) -> bool {
+        config::is_upgraded(self.host.identity().view().protocol())
+    }
+
     pub async fn kv(
         &self,
         request: Request,
@@ -42,9 +47,13 @@ impl Api {
                 (Ok(shard), Request::Range(RangeRequest { serializable: true, ..range }))
             }
             (request @ Request::Compact(_), Some(shard)) => (Ok(shard), request),
-            (request @ Request::Txn(_), Some(shard)) if self.is_all_in(shard, &request) => {
-                (Ok(shard), request)
+            (request, Some(shard)) if !request.is_read_only() && self.leaves(shard, &request) => {
+                return Err(Status::invalid_argument(format!(
+                    "blindlog: this write has blindlog-shard {}, and a key of another shard",
+                    shard.0
+                )));
             }
+            (request @ Request::Txn(_), Some(shard)) => (Ok(shard), request),
             // Boxed, here and below, so that every call's task need not have room for what is rare.
             (Request::Range(range), _) if range.serializable => {
                 return Box::pin(self.serializable(range, permit, quota, terms, meter)).await;
@@ -127,12 +136,12 @@ impl Api {
                 None => room = Some(quota.tiny_responses.take(limit.bytes()).await?),
             }
         }
-        let mut surveys = 0;
+        let (mut surveys, mut ids) = (0, terms.ids);
         let is_delete = matches!(request, Request::DeleteRange(_));
         loop {
             let seal = |request: Request| {
                 Command::on_connection(quota.number, quota.client, permit.version, |body| {
-                    terms.id.inspect(|id| id.encode(body));
+                    ids.first().inspect(|id| id.encode(body));
                     records::guard(&is_unmarked, body);
                     // It is seldom needed again, and so is not kept in memory twice.
                     request.seal_within(limit, self.sealing, &mut rand::rng(), body);
@@ -169,6 +178,7 @@ impl Api {
                     room = Some(quota.write_responses.take(response_bytes_max).await?);
                 }
                 Some(Err(Rejection::Unfinished)) if surveys < SURVEYS_MAX => surveys += 1,
+                Some(Err(Rejection::IdReused)) if ids.len() > 1 => ids = &ids[1..],
                 Some(Err(Rejection::LeaseNotCopied(id))) => {
                     request = Request::decode(command.body()).map_err(errors::rejected)?;
                     if !Box::pin(self.copy_leases(shard, quota.client, &request, id)).await? {

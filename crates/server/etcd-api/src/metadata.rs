@@ -27,11 +27,12 @@ pub struct Metadata {
 #[derive(Clone, Copy)]
 pub struct Terms<'a> {
     pub deadline: Option<Instant>,
-    pub id: Option<&'a RequestId>,
+    /// From [`Metadata::request_ids`].
+    pub ids: &'a [RequestId],
     pub shard: NamedShard,
 }
 
-/// The one shard whose keys a range, watch or Compact is to concern, as the call names it.
+/// The one shard whose keys a request or watch is to concern, as the call names it.
 #[derive(Clone, Copy)]
 pub enum NamedShard {
     None,
@@ -78,14 +79,24 @@ impl Metadata {
         Self { id: Ok(None), ..self }
     }
 
-    /// For a write. `message` is `request` as it came.
-    pub fn request_id(
+    /// The forms of a write's id, if it has one. Each is tried if the one before is said to be
+    /// another request's.
+    ///
+    /// A request is known by its fixed encoding, since libraries order fields differently. Until the
+    /// cluster is upgraded, it is stored under the `message` that came, which is all that 0.2.0 knows.
+    pub fn request_ids(
         &self,
         client: (&str, ClientId),
         request: &Request,
         message: &[u8],
-    ) -> Result<Option<RequestId>, Rejection> {
-        let id = self.id.as_ref().map_err(|&rejection| rejection)?;
-        id.as_ref().map(|id| RequestId::new(client, id.as_bytes(), request, message)).transpose()
+        is_upgraded: impl Fn() -> bool,
+    ) -> Result<Vec<RequestId>, Rejection> {
+        let Some(id) = self.id.as_ref().map_err(|&rejection| rejection)? else {
+            return Ok(Vec::new());
+        };
+        let fixed = &request.message()[..];
+        let mut forms = if is_upgraded() { vec![fixed, message] } else { vec![message, fixed] };
+        forms.dedup();
+        forms.iter().map(|it| RequestId::new(client, id.as_bytes(), request, it)).collect()
     }
 }

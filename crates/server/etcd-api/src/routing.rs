@@ -43,11 +43,10 @@ impl Api {
         Ok(self.shard_map.shard_of_partition(only.ok_or(Rejection::SpansShards)?))
     }
 
-    pub fn is_all_in(&self, shard: ShardId, request: &Request) -> bool {
-        request
-            .spans()
-            .iter()
-            .all(|it| self.shard_map.shard_of_range(it.key, it.end) == Some(shard))
+    /// Whether `request` has a key, or a range, that lies wholly in another shard.
+    pub fn leaves(&self, shard: ShardId, request: &Request) -> bool {
+        let spans = request.spans().into_iter();
+        spans.filter_map(|it| self.shard_map.shard_of_range(it.key, it.end)).any(|it| it != shard)
     }
 
     /// For each put of `request`, whether a branch above it may still lack its mark.

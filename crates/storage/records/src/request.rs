@@ -125,6 +125,13 @@ impl Request {
         command.into()
     }
 
+    /// etcd's encoding, with the fields in one fixed order.
+    pub fn message(&self) -> Bytes {
+        let mut with_kind = Vec::with_capacity(1 + self.encoded_len());
+        self.append(&mut with_kind);
+        Bytes::from(with_kind).slice(1..)
+    }
+
     /// Appends the command to `to`.
     pub fn encode_within(&self, limit: ResponseLimit, to: &mut Vec<u8>) {
         to.reserve_exact(2 + self.encoded_len());

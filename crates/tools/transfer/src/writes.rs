@@ -13,8 +13,7 @@ use crate::Source;
 impl Source {
     /// Returns its revision.
     pub async fn put(&self, key: Bytes, value: Bytes) -> Result<i64> {
-        // A lone put goes to its key's shard, whichever is named.
-        let request = once(PutRequest { key, value, ..Default::default() }, ShardId(0));
+        let request = once(PutRequest { key, value, ..Default::default() }, None);
         let call = async |channel| KvClient::new(channel).put(request()).await;
         let header = self.endpoints.call(call).await?.into_inner().header;
         Ok(header.context("the answer has no header")?.revision)
@@ -22,7 +21,7 @@ impl Source {
 
     /// Returns whether its comparisons held. It may span the partitions of `shard`.
     pub async fn transact(&self, shard: ShardId, txn: TxnRequest) -> Result<bool> {
-        let request = once(txn, shard);
+        let request = once(txn, Some(shard));
         let call = async |channel| KvClient::new(channel).txn(request()).await;
         Ok(self.endpoints.call(call).await?.into_inner().succeeded)
     }
@@ -39,12 +38,14 @@ impl Source {
 }
 
 /// Makes tries of a write that share one request id, so that it is applied once.
-fn once<T: Clone>(write: T, shard: ShardId) -> impl Fn() -> tonic::Request<T> {
+fn once<T: Clone>(write: T, shard: Option<ShardId>) -> impl Fn() -> tonic::Request<T> {
     let id = rand::random::<u64>();
     move || {
         let mut request = tonic::Request::new(write.clone());
         request.metadata_mut().insert("blindlog-request-id", id.into());
-        request.metadata_mut().insert("blindlog-shard", shard.0.into());
+        if let Some(shard) = shard {
+            request.metadata_mut().insert("blindlog-shard", shard.0.into());
+        }
         request
     }
 }

@@ -46,7 +46,7 @@ var (
 	skew        = flag.Float64("skew", 0.99, "the Zipf exponent by which patients are chosen; 0 is uniform")
 	scanRecords = flag.Int("scan-records", 500, "the most records that a scan returns")
 	watchers    = flag.Int("watchers", 0, "watch this many patients")
-	prefix      = flag.String("prefix", "patient", "keys are PREFIX/<patient>/<record>")
+	prefix      = flag.String("prefix", "blindlog-bench", "keys are PREFIX/<patient>/<record>")
 
 	_ = flag.Bool("json", true, "the report is always JSON")
 )

@@ -15,6 +15,10 @@ use serde::Deserialize;
 pub struct Spread(Arc<[String]>);
 
 impl Spread {
+    pub fn first(&self) -> &str {
+        &self.0[0]
+    }
+
     pub fn partition_of<'a>(&self, key: &'a [u8]) -> &'a [u8] {
         let Some(prefix) = self.0.iter().find(|it| key.starts_with(it.as_bytes())) else {
             return &[];

@@ -12,6 +12,8 @@ use crate::mix::Mix;
 use crate::record::patients_for;
 use crate::value_size::ValueSize;
 
+const OWN_NAME: &str = "blindlog-bench";
+
 /// Offers load to any etcd endpoint at a fixed rate, checks every answer, and reports latency.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Where")]
@@ -100,9 +102,11 @@ pub struct Args {
     /// Give every write a blindlog-request-id, a UUIDv7. Each is still sent only once
     #[arg(long, help_heading = "What")]
     pub(crate) request_ids: bool,
-    /// Keys are PREFIX/<patient>/<record>; runs that overlap in time need a prefix each
-    #[arg(long, default_value = "patient", help_heading = "What")]
-    pub(crate) prefix: String,
+    /// Keys are PREFIX/<patient>/<record>, and are overwritten; runs that overlap in time need a
+    /// prefix each [default: blindlog-bench; where --config spreads patient/ over shards,
+    /// patient/blindlog-bench-<patient>/<record>]
+    #[arg(long, help_heading = "What")]
+    prefix: Option<String>,
 
     /// First write N records, as fast as the store takes them
     #[arg(long, value_name = "N", help_heading = "Before and after")]
@@ -140,6 +144,18 @@ impl Args {
         );
         ensure!(self.watchers <= self.patients(), "there are more --watchers than patients");
         Ok(())
+    }
+
+    /// What every key has in front of its patient. By default no application's key begins so.
+    pub(crate) fn key_prefix(&self) -> anyhow::Result<String> {
+        let cluster = self.config.as_ref().map(config::Cluster::load).transpose()?;
+        let spread =
+            cluster.filter(|it| it.shards().len() > 1).and_then(|it| it.partitioning.spread);
+        Ok(match (&self.prefix, spread) {
+            (Some(prefix), _) => format!("{prefix}/"),
+            (None, Some(spread)) => format!("{}{OWN_NAME}-", spread.first()),
+            (None, None) => format!("{OWN_NAME}/"),
+        })
     }
 
     pub(crate) fn patients(&self) -> u64 {

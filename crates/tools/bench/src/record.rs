@@ -48,12 +48,12 @@ impl Key {
     }
 
     pub fn name(self, prefix: &str) -> Bytes {
-        format!("{prefix}/{:016x}/{}", position_of(self.patient), self.record).into()
+        format!("{prefix}{:016x}/{}", position_of(self.patient), self.record).into()
     }
 
     /// The key that has this name, if any has.
     pub fn named(name: &[u8], prefix: &str) -> Option<Self> {
-        let rest = str::from_utf8(name).ok()?.strip_prefix(prefix)?.strip_prefix('/')?;
+        let rest = str::from_utf8(name).ok()?.strip_prefix(prefix)?;
         let (position, record) = rest.split_once('/')?;
         let patient = patient_at(u64::from_str_radix(position, 16).ok()?);
         let key = Self { patient, record: record.parse().ok()? };
@@ -138,15 +138,15 @@ mod tests {
     fn the_format_is_fixed() {
         let key = Key::nth(123);
         let value: String = key.value(77, 21).iter().map(|byte| format!("{byte:02x}")).collect();
-        assert_eq!(key.name("patient"), "patient/37be58e8d7213bbc/3");
+        assert_eq!(key.name("patient/"), "patient/37be58e8d7213bbc/3");
         assert_eq!(value, "4d00000000000000d6825a731c8342f60adae7ed83");
     }
 
     #[test]
     fn a_name_leads_back_to_its_key() {
         for key in [0, 7, 123_456, u64::MAX].map(Key::nth) {
-            assert_eq!(Key::named(&key.name("a/b"), "a/b"), Some(key));
-            assert_eq!(Key::named(&key.name("a/b"), "a"), None);
+            assert_eq!(Key::named(&key.name("a/b/"), "a/b/"), Some(key));
+            assert_eq!(Key::named(&key.name("a/b/"), "a/"), None);
         }
     }
 

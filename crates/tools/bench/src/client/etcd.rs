@@ -67,7 +67,7 @@ impl Exchange<'_> {
     }
 
     async fn scan(&self, from: u64, to: u64, limit: u32) -> Outcome {
-        let [key, range_end] = [from, to].map(|it| format!("{}/{it:016x}", self.prefix).into());
+        let [key, range_end] = [from, to].map(|it| format!("{}{it:016x}", self.prefix).into());
         let request = RangeRequest { key, range_end, limit: limit.into(), ..Default::default() };
         let RangeResponse { header, kvs, more, count } =
             self.connection.call(RANGE, None, request).await?;

@@ -27,7 +27,7 @@ pub struct Client {
 impl Client {
     pub async fn connect(args: &Args) -> anyhow::Result<Arc<Self>> {
         let pool = Pool::open(endpoint::from_args(args)?, args).await?;
-        let (prefix, sends_ids) = (args.prefix.clone(), args.request_ids);
+        let (prefix, sends_ids) = (args.key_prefix()?, args.request_ids);
         Ok(Arc::new(Self { pool, prefix, timeout: args.timeout, sends_ids }))
     }
 

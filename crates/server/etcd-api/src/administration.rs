@@ -1,5 +1,8 @@
 //! What an administrator's own calls have in common: each is for one shard, which it names.
 
+use std::time::UNIX_EPOCH;
+
+use etcd_proto::ErasuresResponse;
 use keeper_server::Command;
 use paxos::ShardId;
 use prost::Message;
@@ -65,6 +68,10 @@ impl Administration<'_> {
     }
 
     pub async fn list_erasures(self, from: u64) -> Result<Answer, Status> {
-        self.read(move |view| Ok(records::list_erasures(view, from)?.encode_to_vec())).await
+        self.read(move |view| {
+            let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+            Ok(ErasuresResponse { now_ms, ..records::list_erasures(view, from)? }.encode_to_vec())
+        })
+        .await
     }
 }

@@ -27,6 +27,7 @@ mod rejection;
 mod request;
 mod response;
 mod rows;
+mod salvage;
 mod sealing;
 mod shard_key;
 mod sweep;
@@ -63,6 +64,7 @@ pub use range::{Budget, is_filtered, is_in_order, names_a_revision};
 pub use rejection::{Failure, Rejection, decode_reply};
 pub use request::{Request, ResponseLimit, Span, WRITE_RESPONSE_BYTES_MAX};
 pub use rows::KEY_BYTES_MAX;
+pub use salvage::go_on_from;
 pub use sealing::Sealing;
 pub use shard_key::shard_key;
 pub use sweep::Retention;
@@ -159,7 +161,14 @@ impl Records {
         }
         let was_loading = Counters::load(tx)?.is_loading;
         let history_age = *self.history_age.lock();
-        let reply = load::execute(command, tx, history_age, &self.lease_clock, &self.trail)?;
+        let reply = load::execute(
+            command,
+            tx,
+            history_age,
+            &self.lease_clock,
+            &self.trail,
+            self.is_upgraded(),
+        )?;
         let has_begun = !was_loading && Counters::load(tx)?.is_loading;
         if let Some(key) = self.shard_key.as_ref().filter(|_| has_begun) {
             shard_key::save(key, tx);
@@ -197,6 +206,9 @@ impl Records {
         }
         if command.first() == Some(&backup_note::BACKUP) {
             return backup_note::execute(command, tx);
+        }
+        if command.first() == Some(&salvage::GO_ON) {
+            return salvage::execute(&command, tx);
         }
         if command.first() == Some(&trail::APPEND) {
             let reply = self.trail.append(&command, tx)?.then(|| rejection::accept(&()));

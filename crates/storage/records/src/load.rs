@@ -20,6 +20,7 @@ use prost::Message;
 use store::{Row, Transaction, View};
 
 use crate::clock::Clock;
+use crate::erasure::{Queue, inherited};
 use crate::leases::{self, LeaseClock};
 use crate::rows::{CLOCK, Counters, Facts, KEY_BYTES_MAX, Latest, Stamp, Version, inconsistent};
 use crate::{Failure, Rejection, branch, rejection};
@@ -31,7 +32,7 @@ pub(crate) const LOAD: u8 = b'l';
 pub const LOAD_ROWS_MAX: usize = 1024;
 const ORIGIN_BYTES_MAX: usize = 1024;
 /// Leaves room to count on, and for the doubled distances in a timeline.
-const REVISION_MAX: i64 = 1 << 61;
+pub(crate) const REVISION_MAX: i64 = 1 << 61;
 
 /// The reply holds a [`LoadResponse`].
 pub fn load_command(request: &LoadRequest, to: &mut Vec<u8>) {
@@ -55,6 +56,7 @@ pub(crate) fn execute(
     history_age: Duration,
     lease_clock: &LeaseClock,
     trail: &trail::Ledger,
+    is_upgraded: bool,
 ) -> Result<Bytes, Failure> {
     let request = LoadRequest::decode(command.slice(1..)).or(Err(Rejection::Malformed))?;
     let (counters, stored) = (Counters::load(tx)?, decode(tx.get(&[LOAD])?)?);
@@ -66,7 +68,8 @@ pub(crate) fn execute(
         }
         _ => {}
     }
-    if let Some(step) = request.step {
+    // Release 0.2.0 passes over this step too. The sender sees that in the state.
+    if let Some(step) = request.step.filter(|it| is_upgraded || !matches!(it, Step::Erasures(_))) {
         // The sweep and the counts see only whole batches, so each phase must show in one.
         if decode(tx.under_open(&[LOAD])?)?.phase != stored.phase {
             return Err(Rejection::Unfinished.into());
@@ -87,6 +90,10 @@ impl Loading<'_> {
     fn take(&mut self, run: u64, step: Step) -> Result<(), Failure> {
         match (step, self.state.phase()) {
             _ if run == 0 => return Err(Rejection::Malformed.into()),
+            // An erasure cannot go on during a load, and would take loaded rows afterwards.
+            (Step::Begin(_), Phase::Empty) if Queue::load(self.tx)?.is_busy() => {
+                return Err(Rejection::Unfinished.into());
+            }
             (Step::Begin(begin), _) if run != self.state.run => self.begin(run, begin)?,
             _ if run != self.state.run => return Err(Rejection::LoadTakenOver.into()),
             (Step::Records(rows), Phase::Records) => self.add(rows, Self::set_record)?,
@@ -118,6 +125,9 @@ impl Loading<'_> {
                     }
                 }
             }
+            (Step::Erasures(it), Phase::Records | Phase::Changes) => {
+                inherited::add(self.tx, it, &mut self.state.erasures)?
+            }
             (Step::Compact(revision), Phase::Changes) if revision <= self.state.revision => {
                 self.counters.compacted = self.counters.compacted.max(revision);
             }
@@ -127,8 +137,12 @@ impl Loading<'_> {
                 self.counters = Counters { is_loading: true, swept, ..Counters::FIRST };
                 self.state.set_phase(Phase::Clearing);
             }
+            (Step::Clear(_), Phase::Clearing) if self.state.erasures > 0 => {
+                inherited::clear_some(self.tx, &mut self.state.erasures)?
+            }
             (Step::Clear(_), Phase::Clearing) => self.clear_some()?,
             (Step::Finish(_), Phase::Changes) if self.state.newest <= self.state.revision => {
+                inherited::finish(self.tx, self.state.erasures)?;
                 self.counters.is_loading = false;
                 self.state.set_phase(Phase::Finished);
             }

@@ -8,6 +8,7 @@ use etcd_proto::request_op::Request as Operation;
 use etcd_proto::{Compare, DeleteRangeRequest, PutRequest, RangeRequest, TxnRequest};
 use store::View;
 
+use crate::erasure::Queue;
 use crate::range::Reading;
 use crate::response::{Response, ResponseOp, TxnResponse, header};
 use crate::rows::{Latest, Record};
@@ -100,6 +101,9 @@ impl<V: View> Reading<'_, V> {
     /// A comparison must hold for every record in its range. If there is none, its numbers count
     /// as zero, and no comparison of its value holds.
     fn holds(&mut self, compare: &Compare) -> Result<bool, Failure> {
+        if compare.erasures_below != 0 && Queue::load(self.view)?.begun >= compare.erasures_below {
+            return Ok(false);
+        }
         let mut is_empty = true;
         for found in Latest::scan(self.view, &compare.key, &compare.range_end) {
             if let Some(record) = found?.1.record() {

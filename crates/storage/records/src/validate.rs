@@ -43,12 +43,13 @@ fn put_bytes(leaf: &Operation) -> usize {
     if let Operation::RequestPut(put) = leaf { put.encoded_len() } else { 0 }
 }
 
-/// One put behind one short comparison counts as the put alone. Otherwise a record at the limit could
-/// only be written blindly.
+/// One put behind one comparison, which is short but for the put's own key, counts as the put alone.
+/// Otherwise a record at the limit could only be written blindly.
 fn guarded_put(txn: &TxnRequest) -> Option<&PutRequest> {
     match (&txn.compare[..], &txn.success[..], &txn.failure[..]) {
         ([guard], [RequestOp { request: Some(Operation::RequestPut(put)) }], []) => {
-            (guard.encoded_len() <= GUARD_BYTES_MAX).then_some(put)
+            let own_key_bytes = if guard.key == put.key { put.key.len() } else { 0 };
+            (guard.encoded_len() <= GUARD_BYTES_MAX + own_key_bytes).then_some(put)
         }
         _ => None,
     }
@@ -169,5 +170,16 @@ mod tests {
         assert_eq!(guarded(largest, 100), Ok(()));
         assert_eq!(guarded(largest + 1, 100), Err(Rejection::RequestTooLarge));
         assert_eq!(guarded(largest, GUARD_BYTES_MAX), Err(Rejection::RequestTooLarge));
+    }
+
+    #[test]
+    fn the_largest_put_can_compare_its_own_long_key() {
+        let key = bytes::Bytes::from(vec![1; 2 * GUARD_BYTES_MAX]);
+        let value = vec![0; WRITE_BYTES_MAX - key.len() - 7].into();
+        let compare = vec![Compare { key: key.clone(), ..Default::default() }];
+        let put = Operation::RequestPut(PutRequest { key, value, ..Default::default() });
+        let success = vec![RequestOp { request: Some(put) }];
+        let txn = Request::Txn(TxnRequest { compare, success, failure: Vec::new() });
+        assert_eq!(txn.validate(|| TxnLimits::ETCD), Ok(()));
     }
 }

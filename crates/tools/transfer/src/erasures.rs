@@ -44,7 +44,8 @@ impl Source {
         Ok(erasures)
     }
 
-    async fn list_erasures(&self, from: u64) -> Result<ErasuresResponse> {
+    /// The first of those that are done, from the number `from` on.
+    pub async fn list_erasures(&self, from: u64) -> Result<ErasuresResponse> {
         let request = ErasuresRequest { shard: self.shard_number(), from };
         let call = |channel| async move { EraserClient::new(channel).list(request).await };
         Ok(self.endpoints.call(call).await?.into_inner())

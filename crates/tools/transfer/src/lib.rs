@@ -6,6 +6,7 @@
 //!
 //! A row is a [`KeyValue`], in which version 0 stands for a delete.
 
+mod account;
 mod changes;
 mod endpoints;
 mod erasures;
@@ -19,11 +20,12 @@ mod trail;
 mod writes;
 
 pub use self::trail::flush_trail;
+pub use account::{Erased, Erasure, Erasures};
 pub use endpoints::Tls;
 pub use etcd_proto::load_state::Phase;
 pub use etcd_proto::{KeyValue, LoadState};
 pub use leases::Leases;
-pub use load::Load;
+pub use load::{Load, unused_revision};
 pub use rows::{Rows, bytes_of, one_by_one, read_ahead};
 pub use source::{Source, is_compacted};
 pub use target::Target;

@@ -3,11 +3,15 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::hash::{BuildHasher, RandomState};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use etcd_proto::load_request::Step;
-use etcd_proto::{LeaseGrantRequest, LoadLeases, LoadRow, LoadRows, LoadTrail, RangeRequest};
+use etcd_proto::{
+    EraseRequest, LeaseGrantRequest, LoadErasures, LoadLeases, LoadRow, LoadRows, LoadTrail,
+    RangeRequest,
+};
 use futures_util::future::try_join_all;
 use futures_util::stream::BoxStream;
 use futures_util::{Stream, TryStreamExt};
@@ -19,7 +23,7 @@ use tokio::sync::Semaphore;
 
 use crate::rows::read_ahead;
 use crate::source::{ZERO, range};
-use crate::{KeyValue, Leases, LoadState, Rows, Target, bytes_of, one_by_one};
+use crate::{Erasure, Erasures, KeyValue, Leases, LoadState, Rows, Target, bytes_of, one_by_one};
 
 const STEP_BYTES: usize = 512 << 10;
 /// 64 MiB, which is 670 MB/s if a commit takes 100 ms.
@@ -29,6 +33,17 @@ const TRAIL_STEPS_AT_ONCE: usize = 8;
 /// Past this, all are forgotten, and marked again as they are needed.
 const KNOWN_BRANCHES_MAX: usize = 1 << 18;
 const READ_AHEAD_BYTES: usize = 8 << 20;
+const ERASURES_PER_STEP: usize = STEP_BYTES / records::ERASED_PREFIX_BYTES_MAX;
+/// Ten months at 40,000 writes a second.
+const LEAP_WITHOUT_CLOCK: i64 = 1 << 40;
+
+/// The revision from which a cluster goes on after another was lost, of which `known` is the highest
+/// revision that is left. It is the time in microseconds, and no shard writes a million times a
+/// second. So it is also past those of any cluster that was made from the same remains before.
+pub fn unused_revision(known: i64) -> i64 {
+    let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64;
+    if now > known.max(LEAP_WITHOUT_CLOCK) { now } else { known + LEAP_WITHOUT_CLOCK }
+}
 
 pub struct Load {
     target: Target,
@@ -92,6 +107,26 @@ impl Load {
         let taken =
             TryStreamExt::map_ok(steps, |(shard, step)| self.take(shard, Step::Trail(step)));
         taken.try_buffered(TRAIL_STEPS_AT_ONCE).try_collect().await
+    }
+
+    /// Hands the origin's erasures down, so that no older backup undoes them in this cluster. It
+    /// removes no row: the caller must have left out what they took.
+    pub async fn inherit(&self, erasures: &Erasures) -> Result<()> {
+        let request =
+            |it: &Erasure| EraseRequest { shard: 0, id: it.id, prefix: it.prefix.clone() };
+        let all = Vec::from_iter(erasures.in_all_shards().map(request));
+        for (first, some) in (0..).step_by(ERASURES_PER_STEP).zip(all.chunks(ERASURES_PER_STEP)) {
+            let step = Step::Erasures(LoadErasures { first, erasures: some.to_vec() });
+            ensure!(
+                self.take_in_all(step)
+                    .await?
+                    .iter()
+                    .all(|it| it.erasures >= first + some.len() as u64),
+                "the cluster cannot inherit erasures under the protocol of release 0.2.0; run \
+                 `blindlog upgrade` first"
+            );
+        }
+        Ok(())
     }
 
     /// Says that the shard is whole at `revision`, where a later run can resume. The first call ends

@@ -8,6 +8,7 @@
 //!
 //! A command only adds an erasure to the queue. Housekeeping carries it out, whoever leads.
 
+pub(crate) mod inherited;
 mod steps;
 
 use bytes::Bytes;
@@ -35,7 +36,7 @@ const LISTED_MAX: u64 = 1024;
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Queue {
     /// Those below each of these numbers have got so far.
-    begun: u64,
+    pub begun: u64,
     deleted: u64,
     done: u64,
     passed: u64,
@@ -63,11 +64,16 @@ pub fn erase_command(request: &EraseRequest, to: &mut Vec<u8>) {
 pub fn list_erasures(view: &impl View, from: u64) -> Result<ErasuresResponse, Error> {
     let Queue { begun, done, .. } = Queue::load(view)?;
     let end = done.min(from.saturating_add(LISTED_MAX));
+    let list = |numbers: std::ops::Range<u64>| {
+        numbers.map(|number| load(view, number)).collect::<Result<_, _>>()
+    };
     Ok(ErasuresResponse {
         header: header(Counters::load(view)?.revision),
-        erasures: (from..end).map(|number| load(view, number)).collect::<Result<_, _>>()?,
+        erasures: list(from..end)?,
         more: end < done,
         begun,
+        under_way: list(done..begun.min(done + LISTED_MAX))?,
+        now_ms: 0,
     })
 }
 

@@ -257,3 +257,46 @@ fn the_first_batch_of_a_load_does_nothing_else_and_ends_the_following_of_the_log
     let entries = before.entries(before.applied(), usize::MAX).unwrap();
     assert!(Run::read(&entries[0], 1).is_err());
 }
+
+#[test]
+fn inherited_erasures_come_with_the_finish_and_go_with_the_load() {
+    let mut rig = open(options(BUCKET_ROWS));
+    let erasure = |id| EraseRequest { shard: 0, id, prefix: bytes("a") };
+    let inherit = |ids: &[u64]| {
+        let erasures = ids.iter().copied().map(erasure).collect();
+        Step::Erasures(LoadErasures { first: 0, erasures })
+    };
+    let listed = |rig: &Rig| {
+        let list = records::list_erasures(&rig.reader.snapshot(), 0).unwrap();
+        [list.erasures, list.under_way].map(|it| Vec::from_iter(it.iter().map(|it| it.id)))
+    };
+    let mut own = Vec::new();
+    records::erase_command(&erasure(1), &mut own);
+    rig.execute(vec![own.into()]).remove(0).unwrap();
+    rig.settle();
+    assert_eq!(listed(&rig), [vec![], vec![1]]);
+    assert!(take(&mut rig, 1, begin(0)).is_err_and(|it| it == Rejection::Unfinished));
+    rig.now += std::time::Duration::from_secs(1);
+    rig.settle();
+
+    take(&mut rig, 1, begin(0)).unwrap();
+    take(&mut rig, 1, inherit(&[2, 3])).unwrap();
+    while take(&mut rig, 1, Step::Clear(true)).unwrap().phase() != Phase::Cleared {}
+    for step in [begin(1), inherit(&[4]), Step::Records(row("a", [2, 2, 1])), inherit(&[4])] {
+        take(&mut rig, 2, step).unwrap();
+        assert_eq!(listed(&rig), [vec![1], vec![]]);
+    }
+    for step in [Step::Advance(2), Step::Finish(true), Step::Finish(true)] {
+        take(&mut rig, 2, step).unwrap();
+    }
+    rig.settle();
+    assert_eq!(listed(&rig), [vec![1, 4], vec![]]);
+    assert_eq!(records_at(&rig, 0).len(), 1);
+
+    let holds = [0, 2, 3].map(|erasures_below| {
+        let compare = vec![Compare { key: bytes("b"), erasures_below, ..Default::default() }];
+        let txn = Request::Txn(TxnRequest { compare, ..Default::default() });
+        TxnResponse::decode(rig.read(&txn, UNLIMITED).unwrap()).unwrap().succeeded
+    });
+    assert_eq!(holds, [true, false, true]);
+}

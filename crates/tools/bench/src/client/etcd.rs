@@ -98,7 +98,7 @@ impl Exchange<'_> {
                 target: CompareTarget::Mod.into(),
                 result: CompareResult::Equal.into(),
                 target_union: Some(TargetUnion::ModRevision(expected)),
-                range_end: Bytes::new(),
+                ..Default::default()
             }],
             success: vec![step(Request::RequestPut(self.put_request(key, bytes)))],
             failure: vec![step(Request::RequestRange(self.get_request(key)))],

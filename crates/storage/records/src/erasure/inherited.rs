@@ -1,0 +1,43 @@
+//! The erasures that [a load](crate::load) brings from its origin, so that no older backup undoes
+//! them here. Their rows lie past the end of the queue, unseen, until the load finishes.
+
+use etcd_proto::{EraseRequest, Erasure, LoadErasures};
+use store::{Error, Transaction};
+
+use super::{ERASED_PREFIX_BYTES_MAX, Queue, row_key, save};
+use crate::{Failure, LOAD_ROWS_MAX, Rejection};
+
+/// `count` is how many the load has brought so far.
+pub fn add(tx: &mut Transaction, step: LoadErasures, count: &mut u64) -> Result<(), Failure> {
+    let queue = Queue::load(tx)?;
+    if step.first > *count || step.erasures.len() > LOAD_ROWS_MAX || queue.is_busy() {
+        return Err(Rejection::LoadOutOfOrder.into());
+    }
+    for (place, EraseRequest { id, prefix, .. }) in (step.first..).zip(step.erasures) {
+        if !(1..=ERASED_PREFIX_BYTES_MAX).contains(&prefix.len()) {
+            return Err(Rejection::Malformed.into());
+        }
+        let time_ms = tx.now().duration_since(std::time::UNIX_EPOCH).unwrap_or_default();
+        let (number, time_ms) = (queue.begun + place, time_ms.as_millis() as u64);
+        let took_nothing = Erasure { oldest: i64::MAX, revision: 1, ..Default::default() };
+        save(&Erasure { number, id, prefix, time_ms, ..took_nothing }, tx);
+        *count = (*count).max(place + 1);
+    }
+    Ok(())
+}
+
+pub fn clear_some(tx: &mut Transaction, count: &mut u64) -> Result<(), Error> {
+    let (begun, kept) = (Queue::load(tx)?.begun, count.saturating_sub(LOAD_ROWS_MAX as u64));
+    (kept..std::mem::replace(count, kept)).for_each(|place| tx.delete(&row_key(begun + place)));
+    Ok(())
+}
+
+/// A pass follows, which takes the rows of any earlier try off the disks.
+pub fn finish(tx: &mut Transaction, count: u64) -> Result<(), Error> {
+    if count > 0 {
+        let queue = Queue::load(tx)?;
+        let begun = queue.begun + count;
+        Queue { begun, deleted: begun, done: begun, ..queue }.save(tx);
+    }
+    Ok(())
+}

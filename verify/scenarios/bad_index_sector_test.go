@@ -16,10 +16,7 @@ import (
 // A sector in the middle of a table cannot be read. The keeper meets it as it starts, or else while
 // it runs, in a read or a merge. It must refill its store, and not stop.
 func TestABadSectorInATableOfTheIndexIsRepaired(t *testing.T) {
-	library := filepath.Join(t.TempDir(), "bad_sector.so")
-	if output, err := exec.Command("cc", "-shared", "-fPIC", "-pthread", "-o", library, "testdata/bad_sector.c").CombinedOutput(); err != nil {
-		t.Fatalf("cc: %v\n%s", err, output)
-	}
+	library := badSectorLibrary(t)
 	for _, when := range []string{"start", "read", "merge"} {
 		t.Run(when, func(t *testing.T) {
 			c, keeper, saved := harmedIndexFill(t)
@@ -53,4 +50,12 @@ func TestABadSectorInATableOfTheIndexIsRepaired(t *testing.T) {
 			}
 		})
 	}
+}
+
+func badSectorLibrary(t *testing.T) string {
+	library := filepath.Join(t.TempDir(), "bad_sector.so")
+	if output, err := exec.Command("cc", "-shared", "-fPIC", "-pthread", "-o", library, "testdata/bad_sector.c").CombinedOutput(); err != nil {
+		t.Fatalf("cc: %v\n%s", err, output)
+	}
+	return library
 }

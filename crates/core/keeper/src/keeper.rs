@@ -244,6 +244,9 @@ impl Keeper {
                     Ok(finished) => self.finish(finished, now),
                     // It was a job of a term, which cannot go on without the job's parts.
                     Err(store::Error::Missing(_)) => self.step_down("a value is missing", now),
+                    Err(error) if !error.is_fault() && done.lane == crate::Lane::Executor => {
+                        self.step_down("a run has failed", now);
+                    }
                     Err(error) => self.job_failure = Some(error),
                 }
             }

@@ -50,8 +50,16 @@ impl Message for Stored {
 }
 
 impl Copies {
+    /// One that cannot be read is passed over only beside an intact one. Nothing rests on a hard
+    /// state until both have it.
     pub fn read(disk: &dyn Disk) -> Result<Self> {
-        Ok(Self([read_copy(disk, NAMES[0])?, read_copy(disk, NAMES[1])?]))
+        let copies = NAMES.map(|name| read_copy(disk, name));
+        let has_intact = copies.iter().any(|it| matches!(it, Ok(Some(_))));
+        let [first, second] = copies.map(|copy| match copy {
+            Err(Error::Disk(segments::Error::Unreadable(_))) if has_intact => Ok(None),
+            copy => copy,
+        });
+        Ok(Self([first?, second?]))
     }
 
     /// The first copy is written first, so it is never the older.
@@ -89,11 +97,8 @@ impl HardStateFile {
     pub fn scrub(&mut self, disk: &dyn Disk) -> Result<()> {
         for (copy, name) in NAMES.into_iter().enumerate() {
             // By name, since an open file goes on reading well after someone has deleted it.
-            let found = disk.open(name).and_then(|file| {
-                file.uncache(0, self.saved.len());
-                file.read_at(0, self.saved.len())
-            });
-            if !found.is_ok_and(|found| found == self.saved) {
+            let found = disk.open(name).map(|file| file.read_from_device(0, self.saved.len()));
+            if !matches!(found, Ok(Ok(found)) if found == self.saved) {
                 tracing::warn!("{name} is damaged, and is written again");
                 self.copies[copy] = disk.open_to_write(name)?;
                 self.write_copy(copy)?;
@@ -133,8 +138,7 @@ fn read_copy(disk: &dyn Disk, name: &str) -> Result<Option<(Seat, HardState)>> {
         file => file?,
     };
     let length = file.length()?.min((HEADER_BYTES + Stored::HEAD_BYTES_MAX) as u64);
-    // A read that the device fails is damage like any other.
-    let bytes = file.read_at(0, length as usize).unwrap_or_default();
+    let bytes = file.read_at(0, length as usize).map_err(segments::Error::from)?;
     Ok(decode(bytes.into())?.map(|(_, seat, hard_state)| (seat, hard_state)))
 }
 

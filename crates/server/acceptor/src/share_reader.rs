@@ -349,7 +349,7 @@ impl ShareReader {
             let entries = found.entries();
             let entry = match found {
                 Found::Intact(slot, payload) => Entry::decode(slot, payload),
-                Found::Damaged(_) => None,
+                Found::Damaged(_) | Found::Unreadable(_) => None,
             };
             let slot = Slot(entries.start);
             match entry.map(|entry| entry.share).filter(is_usable) {

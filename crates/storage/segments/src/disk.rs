@@ -17,6 +17,8 @@ use std::time::Instant;
 pub use memory::MemoryDisk;
 pub use real::RealDisk;
 
+use crate::Unreadable;
+
 pub type WriteBuffer = Box<dyn DerefMut<Target = [u8]> + Send>;
 pub type Job = Box<dyn FnOnce() + Send>;
 
@@ -106,10 +108,10 @@ pub trait File: Send + Sync {
     fn length(&self) -> io::Result<u64>;
 
     /// Returns fewer than `length` bytes only if the file ends first.
-    fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>>;
+    fn read_at(&self, offset: u64, length: usize) -> Result<Vec<u8>, Unreadable>;
 
     /// Like [`File::read_at`], into the caller's memory. Returns how many bytes were read.
-    fn read_into(&self, offset: u64, to: &mut [u8]) -> io::Result<usize> {
+    fn read_into(&self, offset: u64, to: &mut [u8]) -> Result<usize, Unreadable> {
         let bytes = self.read_at(offset, to.len())?;
         to[..bytes.len()].copy_from_slice(&bytes);
         Ok(bytes.len())
@@ -117,12 +119,12 @@ pub trait File: Send + Sync {
 
     /// Like [`File::read_into`], for bytes that are needed only once: they pass through no cache.
     /// `blocks` are whole, and part of a [`Disk::write_buffer`]. Returns how many bytes were read.
-    fn read_once(&self, offset: u64, blocks: &mut [u8]) -> io::Result<usize> {
+    fn read_once(&self, offset: u64, blocks: &mut [u8]) -> Result<usize, Unreadable> {
         read_and_uncache(self, offset, blocks)
     }
 
     /// Like [`File::read_at`], but it sees what the device holds, and adds nothing to any cache.
-    fn read_from_device(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+    fn read_from_device(&self, offset: u64, length: usize) -> Result<Vec<u8>, Unreadable> {
         read_uncached(self, offset, length)
     }
 
@@ -161,14 +163,22 @@ pub trait File: Send + Sync {
     fn sync(&self) -> io::Result<()>;
 }
 
-fn read_uncached(file: &(impl File + ?Sized), at: u64, length: usize) -> io::Result<Vec<u8>> {
+fn read_uncached(
+    file: &(impl File + ?Sized),
+    at: u64,
+    length: usize,
+) -> Result<Vec<u8>, Unreadable> {
     file.uncache(at, length);
     let bytes = file.read_at(at, length);
     file.uncache(at, length);
     bytes
 }
 
-fn read_and_uncache(file: &(impl File + ?Sized), at: u64, to: &mut [u8]) -> io::Result<usize> {
+fn read_and_uncache(
+    file: &(impl File + ?Sized),
+    at: u64,
+    to: &mut [u8],
+) -> Result<usize, Unreadable> {
     let length = file.read_into(at, to)?;
     file.uncache(at, to.len());
     Ok(length)

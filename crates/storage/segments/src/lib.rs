@@ -29,7 +29,9 @@
 //! | Torn tail | A bad entry, and no later one says that it had been synced | Ends before it |
 //! | Flipped bit among the entries of the very last sync | The same: the two cannot be told apart | Ends before it |
 //! | Flipped bit earlier in the tail | A bad entry, but a later one says that it had been synced | That entry alone is [`Error::Damaged`] |
-//! | Flipped bit in an old segment | A checksum fails, or the disk reports a read error | That entry alone is damaged |
+//! | Flipped bit in an old segment | A checksum fails | That entry alone is damaged |
+//! | Bad sector | One block fails every read, while the rest of its file reads | As for flipped bits there |
+//! | Any other failed read | [`Error::Unreadable`] or [`Found::Unreadable`] | Keeps the bytes. It does not open if it needs them for that |
 //! | Damaged entry header | Its MAC fails | The table, or a search, finds the next; that entry alone is damaged |
 //! | Damaged or absent offset table | Its MAC fails | Rebuilds it from the entries' headers |
 //! | Missing first segment | The span starts later than the caller expects | Damaged, after [`Log::expect_from`] |
@@ -69,6 +71,7 @@ mod salt;
 mod scrub_pace;
 mod seal;
 mod table;
+mod unreadable;
 mod writer;
 
 use std::io;
@@ -89,9 +92,12 @@ pub use reader::{Found, Reader};
 pub use reclaimer::Reclaimer;
 pub use salt::{MAC_BYTES, Salt, without_salt};
 pub use scrub_pace::ScrubPace;
+pub use unreadable::{
+    Unreadable, check_readable, is_device_fault, read_around_bad_sectors, retry_read,
+};
 pub use writer::FileWriter;
 
-pub type Result<T> = std::result::Result<T, Error>;
+pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -105,6 +111,8 @@ pub enum Error {
     Foreign { name: String },
     #[error("{} and {} cannot belong to one log: was a copy restored on top of another?", without_salt(&names[0]), without_salt(&names[1]))]
     Mixed { names: [String; 2] },
+    #[error(transparent)]
+    Unreadable(#[from] Unreadable),
     #[error("the disk is full")]
     Full,
     #[error("an earlier write or sync failed, so the log takes no more changes")]

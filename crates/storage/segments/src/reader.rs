@@ -12,6 +12,7 @@ use crate::frame::{self, HEADER_BYTES};
 use crate::name::Name;
 use crate::recover::Recovered;
 use crate::table::Table;
+use crate::unreadable::{self, Unreadable, read_around_bad_sectors};
 use crate::{Disk, Error, File, Keyring, Result, encrypted};
 
 #[derive(Clone)]
@@ -25,13 +26,17 @@ pub struct Reader {
 pub enum Found {
     Intact(u64, Bytes),
     Damaged(Range<u64>),
+    /// They may be sound, and read another time.
+    Unreadable(Range<u64>),
 }
 
-/// Whether a read may be answered from memory, and stay there.
 #[derive(Clone, Copy, PartialEq)]
-enum Cache {
-    Use,
-    Avoid,
+enum Mode {
+    /// The read may be answered from memory, and stay there.
+    Cached,
+    FromDevice,
+    /// It takes the time to tell a bad sector from a passing fault.
+    Persistent,
 }
 
 /// Where one file holds some consecutive entries.
@@ -56,7 +61,7 @@ impl Found {
     pub fn entries(&self) -> Range<u64> {
         match self {
             Self::Intact(number, _) => *number..number + 1,
-            Self::Damaged(entries) => entries.clone(),
+            Self::Damaged(entries) | Self::Unreadable(entries) => entries.clone(),
         }
     }
 }
@@ -105,14 +110,17 @@ impl Reader {
     /// Reads the first of `entries`, and as many after it as are intact and fit in about
     /// `bytes_max`. They share buffers, so keeping one keeps its neighbours in memory.
     pub fn read_run(&self, entries: Range<u64>, bytes_max: usize) -> Result<Vec<Bytes>> {
-        let mut run = Vec::new();
-        for found in self.salvage(entries, bytes_max)? {
+        let (mut run, mut all) = (Vec::new(), self.salvage(entries, bytes_max)?);
+        if let Some(&Found::Unreadable(Range { start, .. })) = all.first() {
+            all = self.gather(start..start + 1, 0, Mode::Persistent)?;
+        }
+        for found in all {
             match found {
                 Found::Intact(_, payload) => run.push(payload),
                 Found::Damaged(entries) if run.is_empty() => {
                     return Err(Error::Damaged { entries });
                 }
-                Found::Damaged(_) => break,
+                Found::Damaged(_) | Found::Unreadable(_) => break,
             }
         }
         Ok(run)
@@ -120,20 +128,19 @@ impl Reader {
 
     /// Like [`Reader::read_run`], but goes on past damage.
     pub fn salvage(&self, entries: Range<u64>, bytes_max: usize) -> Result<Vec<Found>> {
-        self.gather(entries, bytes_max, Cache::Use)
+        self.gather(entries, bytes_max, Mode::Cached)
     }
 
     /// Reads part of an entry, unchecked: the caller must have a checksum of its own.
     pub fn read_part(&self, number: u64, offset: usize, length: usize) -> Result<Bytes> {
         let read = || {
-            Ok(self.find_part(number, offset, length)?.and_then(|part| {
-                let bytes = part.file.read_at(part.start, part.length).ok()?;
-                if !part.is_encrypted {
-                    return (bytes.len() == length).then(|| bytes.into());
-                }
-                let wanted = offset..offset + length;
-                encrypted::decrypt_part(self.keyring.as_ref()?, number, &wanted, &bytes)
-            }))
+            let Some(part) = self.find_part(number, offset, length)? else { return Ok(None) };
+            let bytes = self.read_bytes(&*part.file, part.start, part.length, Mode::Persistent)?;
+            if !part.is_encrypted {
+                return Ok((bytes.len() == length).then(|| bytes.into()));
+            }
+            let (wanted, keyring) = (offset..offset + length, self.keyring.as_ref());
+            Ok(keyring.and_then(|it| encrypted::decrypt_part(it, number, &wanted, &bytes)))
         };
         let part = self.patiently(read, Option::is_some)?;
         part.ok_or(Error::Damaged { entries: number..number + 1 })
@@ -148,11 +155,14 @@ impl Reader {
 
     /// Like [`Reader::salvage`], but checks what the device holds and leaves no trace in the cache.
     pub fn scrub(&self, entries: Range<u64>, bytes_max: usize) -> Result<Vec<Found>> {
-        self.gather(entries, bytes_max, Cache::Avoid)
+        self.gather(entries, bytes_max, Mode::FromDevice)
     }
 
     fn find_part(&self, number: u64, offset: usize, length: usize) -> Result<Option<Part>> {
-        let place = self.places(number..number.saturating_add(1), 0).next().transpose()?;
+        let place = self
+            .places(number..number.saturating_add(1), 0, Mode::Persistent)
+            .next()
+            .transpose()?;
         Ok(place.and_then(|Place { file, bounds, name: Name { is_encrypted, .. }, .. }| {
             let payload_at = bounds[0] as usize + HEADER_BYTES;
             let payload_bytes = (bounds[1] as usize).checked_sub(payload_at)?;
@@ -177,10 +187,10 @@ impl Reader {
         if self.keyring.is_some() { encrypted::stored_bytes(plain_bytes) } else { plain_bytes }
     }
 
-    fn gather(&self, entries: Range<u64>, bytes_max: usize, cache: Cache) -> Result<Vec<Found>> {
+    fn gather(&self, entries: Range<u64>, bytes_max: usize, mode: Mode) -> Result<Vec<Found>> {
         let (mut all, mut next, mut bytes_left) = (Vec::new(), entries.start, bytes_max);
         while next < entries.end && (all.is_empty() || bytes_left > 0) {
-            let read = || self.read_one_file(next..entries.end, bytes_left, cache);
+            let read = || self.read_one_file(next..entries.end, bytes_left, mode);
             let intact = |(found, _): &(Vec<_>, _)| {
                 found.iter().all(|found| matches!(found, Found::Intact(..)))
             };
@@ -192,7 +202,8 @@ impl Reader {
             bytes_left = bytes_left.saturating_sub(bytes);
             for found in found {
                 match (all.last_mut(), found) {
-                    (Some(Found::Damaged(run)), Found::Damaged(more)) => run.end = more.end,
+                    (Some(Found::Damaged(run)), Found::Damaged(more))
+                    | (Some(Found::Unreadable(run)), Found::Unreadable(more)) => run.end = more.end,
                     (_, found) => all.push(found),
                 }
             }
@@ -216,39 +227,79 @@ impl Reader {
         &self,
         entries: Range<u64>,
         bytes_max: usize,
-        cache: Cache,
+        mode: Mode,
     ) -> Result<(Vec<Found>, usize)> {
-        if cache == Cache::Avoid {
+        if mode == Mode::FromDevice {
             self.close_segment_starting_at(entries.start);
         }
         // Stop where another file starts: it may be a replacement.
         let end = self.catalog.lock().next_start(entries.start);
         let entries = entries.start..end.clamp(entries.start + 1, entries.end);
-        let Some(place) = self.places(entries.clone(), bytes_max).next().transpose()? else {
-            return Ok((vec![Found::Damaged(entries)], 0));
+        let may_skip = mode != Mode::Persistent;
+        let place = match self.places(entries.clone(), bytes_max, mode).next() {
+            None => return Ok((vec![Found::Damaged(entries)], 0)),
+            Some(Err(Error::Unreadable(_))) if may_skip => {
+                return Ok((vec![Found::Unreadable(entries)], 0));
+            }
+            Some(place) => place?,
         };
-        let mut found = Vec::with_capacity(place.bounds.len() - 1);
-        for (number, payload) in (entries.start..).zip(place.read(cache, self.keyring.as_ref())) {
-            let payload = if payload.is_some() { payload } else { self.read_any_copy(number)? };
-            found.push(match payload {
-                Some(payload) => Found::Intact(number, payload),
-                None => Found::Damaged(number..number + 1),
+        // One bad sector fails the whole read, so each entry is then read by itself.
+        let payloads =
+            place.read(self, mode).unwrap_or_else(|_| vec![None; place.bounds.len() - 1]);
+        let mut found = Vec::with_capacity(payloads.len());
+        for (number, payload) in (entries.start..).zip(payloads) {
+            let read =
+                if payload.is_some() { Ok(payload) } else { self.read_any_copy(number, mode) };
+            found.push(match read {
+                Ok(Some(payload)) => Found::Intact(number, payload),
+                Ok(None) => Found::Damaged(number..number + 1),
+                Err(Error::Unreadable(_)) if may_skip => Found::Unreadable(number..number + 1),
+                Err(error) => return Err(error),
             });
         }
         Ok((found, place.length()))
     }
 
-    fn read_any_copy(&self, number: u64) -> Result<Option<Bytes>> {
-        for place in self.places(number..number + 1, 0) {
-            if let Some(payload) = place?.read(Cache::Use, self.keyring.as_ref()).pop().flatten() {
-                return Ok(Some(payload));
+    /// None only if every copy is damaged.
+    fn read_any_copy(&self, number: u64, mode: Mode) -> Result<Option<Bytes>> {
+        let mut failure = Ok(None);
+        for place in self.places(number..number + 1, 0, mode) {
+            match place.and_then(|place| Ok(place.read(self, mode)?.pop().flatten())) {
+                Ok(None) => {}
+                unreadable @ Err(Error::Unreadable(_)) => failure = unreadable,
+                read => return read,
             }
         }
-        Ok(None)
+        failure
+    }
+
+    fn read_bytes(
+        &self,
+        file: &dyn File,
+        at: u64,
+        length: usize,
+        mode: Mode,
+    ) -> Result<Vec<u8>, Unreadable> {
+        match mode {
+            Mode::Cached => file.read_at(at, length),
+            Mode::FromDevice => file.read_from_device(at, length),
+            Mode::Persistent => {
+                self.retry(|| read_around_bad_sectors(&*self.disk, file, at..at + length as u64))
+            }
+        }
+    }
+
+    fn retry<T>(&self, read: impl FnMut() -> Result<T, Unreadable>) -> Result<T, Unreadable> {
+        unreadable::retry(read, || unreadable::pause(&*self.disk))
     }
 
     /// Each place that holds a prefix of `entries`, the likeliest to be intact first.
-    fn places(&self, entries: Range<u64>, bytes_max: usize) -> impl Iterator<Item = Result<Place>> {
+    fn places(
+        &self,
+        entries: Range<u64>,
+        bytes_max: usize,
+        mode: Mode,
+    ) -> impl Iterator<Item = Result<Place>> {
         let first = entries.start;
         let place = move |opened: &Opened, end: u64| {
             let bounds = opened.table.bounds(first..entries.end.min(end), bytes_max)?.to_vec();
@@ -266,7 +317,8 @@ impl Reader {
             let Some(&segment) = catalog.holders(first).nth(tried - 1) else { return Ok(None) };
             let (cached, generation) = (catalog.opened(&segment), catalog.generation);
             drop(catalog);
-            let opened = if cached.is_some() { cached } else { self.load(&segment, generation)? };
+            let opened =
+                if cached.is_some() { cached } else { self.load(&segment, generation, mode)? };
             if let Some(place) = opened.and_then(|opened| place(&opened, segment.end)) {
                 return Ok(Some(place));
             }
@@ -275,12 +327,13 @@ impl Reader {
     }
 
     /// `None` if the file is gone.
-    fn load(&self, segment: &Segment, generation: u64) -> Result<Option<Arc<Opened>>> {
+    fn load(&self, segment: &Segment, generation: u64, mode: Mode) -> Result<Option<Arc<Opened>>> {
         let file = match self.disk.open(&segment.name.to_string()) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             file => file?,
         };
-        let table = Table::load(&*file, segment.name, self.disk.block_bytes())?;
+        let load = || Table::load(&*self.disk, &*file, segment.name);
+        let table = if mode == Mode::Persistent { self.retry(load) } else { load() }?;
         let opened = Arc::new(Opened { file, name: segment.name, table });
         let mut catalog = self.catalog.lock();
         // Keeping a file open that was just trimmed would keep its bytes on the disk.
@@ -305,18 +358,15 @@ impl Place {
         (self.bounds[self.bounds.len() - 1] - self.bounds[0]) as usize
     }
 
-    /// Each entry's payload, if it is intact. A read that the device fails counts as damage.
-    fn read(&self, cache: Cache, keyring: Option<&Keyring>) -> Vec<Option<Bytes>> {
-        let start = self.bounds[0];
-        let bytes = Bytes::from(self.file.read_at(start.into(), self.length()).unwrap_or_default());
-        let end = self.bounds[self.bounds.len() - 1];
-        match cache {
-            Cache::Avoid => self.file.uncache(start.into(), self.length()),
-            // Whoever reads whole entries goes on to the next ones.
-            Cache::Use => {
-                let rest = (self.end_offset - end) as usize;
-                self.file.announce(end.into(), rest.min(2 * self.length()));
-            }
+    /// Each entry's payload, if it is intact.
+    fn read(&self, log: &Reader, mode: Mode) -> Result<Vec<Option<Bytes>>, Unreadable> {
+        let (start, keyring) = (self.bounds[0], log.keyring.as_ref());
+        let bytes = Bytes::from(log.read_bytes(&*self.file, start.into(), self.length(), mode)?);
+        // Whoever reads whole entries goes on to the next ones.
+        if mode == Mode::Cached {
+            let end = self.bounds[self.bounds.len() - 1];
+            let rest = (self.end_offset - end) as usize;
+            self.file.announce(end.into(), rest.min(2 * self.length()));
         }
         let within = |bound: u32| bytes.len().min((bound - start) as usize);
         let decode = |(number, bounds): (u64, &[u32])| {
@@ -328,6 +378,6 @@ impl Place {
                 Some(payload)
             }
         };
-        (self.first..).zip(self.bounds.windows(2)).map(decode).collect()
+        Ok((self.first..).zip(self.bounds.windows(2)).map(decode).collect())
     }
 }

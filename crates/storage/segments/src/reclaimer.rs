@@ -74,11 +74,17 @@ impl Reclaimer {
                 .try_for_each(|it| unless_missing(log.disk.remove(&it.name.to_string())))?;
             log.disk.sync_names()?;
         }
-        let found = log.salvage(next..oldest.end, PURGE_STEP_BYTES)?;
+        let mut found = log.salvage(next..oldest.end, PURGE_STEP_BYTES)?;
+        // The segment stays until those entries can be read, or have been repaired or trimmed.
+        match found.iter().position(|it| matches!(it, Found::Unreadable(_))) {
+            Some(0) => return Ok(false),
+            Some(readable) => found.truncate(readable),
+            None => {}
+        }
         for run in found.split(|found| matches!(found, Found::Damaged(_))) {
             let entries = run.iter().filter_map(|found| match found {
                 Found::Intact(_, payload) => Some(vec![payload.clone()]),
-                Found::Damaged(_) => None,
+                Found::Damaged(_) | Found::Unreadable(_) => None,
             });
             if let Some(first) = run.first() {
                 write_copy(log, first.entries().start, &entries.collect::<Vec<_>>())?;

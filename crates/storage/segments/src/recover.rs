@@ -83,7 +83,7 @@ impl Recovered {
         };
         let (mut end, mut damaged, mut old_tail) = (sealed_end, Vec::new(), None);
         if let Some(name) = tail {
-            let scan = Scan::of(&*disk.open(&name.to_string())?, name, disk.block_bytes())?;
+            let scan = Scan::of(disk, &*disk.open(&name.to_string())?, name)?;
             let (rotten, torn) =
                 scan.damaged.split_at(scan.damaged.partition_point(|&n| n < scan.synced));
             end = torn.first().copied().unwrap_or(scan.table.end());

@@ -7,14 +7,13 @@
 //! It is only a shortcut: [`Scan`] works it out again from the entries' headers. The checksum is
 //! for [`carve`](crate::carve), which knows no salt.
 
-use std::io;
 use std::ops::Range;
 
 use bytes::{Buf, BufMut};
 
 use crate::frame::{Blocks, HEADER_BYTES, Header};
 use crate::name::Name;
-use crate::{File, MAC_BYTES};
+use crate::{Disk, File, MAC_BYTES, Unreadable, read_around_bad_sectors};
 
 const FOOTER_BYTES: u64 = 8 + MAC_BYTES as u64;
 
@@ -40,10 +39,10 @@ impl Table {
     }
 
     /// Loads the table of a sealed segment.
-    pub fn load(file: &dyn File, name: Name, block_bytes: usize) -> io::Result<Self> {
+    pub fn load(disk: &dyn Disk, file: &dyn File, name: Name) -> Result<Self, Unreadable> {
         match Self::read_stored(file, name) {
             Ok(Some(table)) => Ok(table),
-            Ok(None) | Err(_) => Ok(Scan::of(file, name, block_bytes)?.table),
+            Ok(None) | Err(_) => Ok(Scan::of(disk, file, name)?.table),
         }
     }
 
@@ -97,7 +96,7 @@ impl Table {
         is_intact.then_some(table.len() + stored.len() + MAC_BYTES)
     }
 
-    fn read_stored(file: &dyn File, name: Name) -> io::Result<Option<Self>> {
+    fn read_stored(file: &dyn File, name: Name) -> Result<Option<Self>, Unreadable> {
         let length = file.length()?;
         let Some(footer_at) = length.checked_sub(FOOTER_BYTES) else { return Ok(None) };
         let footer = file.read_at(footer_at, FOOTER_BYTES as usize)?;
@@ -115,9 +114,9 @@ impl Table {
 }
 
 impl Scan {
-    pub fn of(file: &dyn File, name: Name, block_bytes: usize) -> io::Result<Self> {
-        let first = name.first;
-        let bytes = read_around_errors(file, u32::MAX.into())?;
+    pub fn of(disk: &dyn Disk, file: &dyn File, name: Name) -> Result<Self, Unreadable> {
+        let (first, block_bytes) = (name.first, disk.block_bytes());
+        let bytes = read_around_bad_sectors(disk, file, 0..file.length()?.min(u32::MAX.into()))?;
         let mut scan = Self { table: Table::empty_at(first), damaged: Vec::new(), synced: first };
         let mut at = 0;
         loop {
@@ -146,20 +145,6 @@ impl Scan {
             scan.synced = scan.synced.max(header.synced);
         }
     }
-}
-
-/// Reads a file from its start, with zeros for any part that the device cannot read.
-pub fn read_around_errors(file: &dyn File, bytes_max: u64) -> io::Result<Vec<u8>> {
-    const STEP_BYTES: usize = 64 << 10;
-    let length = file.length()?.min(bytes_max) as usize;
-    file.read_at(0, length).or_else(|_| {
-        let mut bytes = Vec::with_capacity(length);
-        for at in (0..length).step_by(STEP_BYTES) {
-            bytes.extend(file.read_at(at as u64, STEP_BYTES).unwrap_or_default());
-            bytes.resize(length.min(at + STEP_BYTES), 0);
-        }
-        Ok(bytes)
-    })
 }
 
 /// The word in the middle is no offset, so a header's MAC cannot serve for a table.

@@ -41,6 +41,7 @@ fn damaged(reader: &Reader) -> Vec<u64> {
     let mut damaged = Vec::new();
     for found in reader.scrub(reader.span(), usize::MAX).unwrap() {
         match found {
+            Found::Unreadable(_) => unreachable!("no read fails"),
             Found::Intact(number, payload) => assert_eq!(payload, entry(number)),
             Found::Damaged(entries) => damaged.extend(entries),
         }
@@ -231,4 +232,14 @@ fn mangle(bytes: &mut Vec<u8>, rng: &mut SmallRng) {
         3 => bytes.extend_from_within(part),
         _ => drop(bytes.drain(part)),
     }
+}
+
+/// DK5.
+#[test]
+fn the_scrub_finds_rot_beneath_the_cache() {
+    let disk = Arc::new(MemoryDisk::new());
+    let mut log = Log::open(disk.clone(), Options { segment_bytes: 1000 }).unwrap();
+    log.append(&[[7; 100]]).and_then(|()| log.sync()).unwrap();
+    disk.rot_beneath_cache(&disk.list().unwrap()[0].0, 80);
+    assert!(log.reader().scrub(0..1, 1000).unwrap() == [Found::Damaged(0..1)]);
 }

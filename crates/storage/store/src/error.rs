@@ -55,6 +55,15 @@ impl Error {
         matches!(error.kind(), StorageFull | QuotaExceeded) || descriptors::is_lack(error)
     }
 
+    /// Whether the store cannot go on after it. Any other error concerns one request or job.
+    pub fn is_fault(&self) -> bool {
+        use Error::*;
+        match self {
+            Damaged(_) | Io(_) | Locked | Foreign { .. } | UnknownFormat(_) | Replaced => true,
+            Trimmed | Missing(_) | WouldBlock | TooMuchWork | Unfinished | Refused(_) => false,
+        }
+    }
+
     pub fn damaged(what: impl ToString) -> Self {
         Self::Damaged(what.to_string())
     }
@@ -72,13 +81,15 @@ impl From<io::Error> for Error {
 
 impl From<segments::Error> for Error {
     fn from(error: segments::Error) -> Self {
-        use segments::Error::{Damaged, Foreign, Full, Io, Mixed, PastEnd, Stopped, Trimmed};
+        use segments::Error::{
+            Damaged, Foreign, Full, Io, Mixed, PastEnd, Stopped, Trimmed, Unreadable,
+        };
         match error {
             Trimmed => Self::Trimmed,
             Damaged { .. } | Mixed { .. } | PastEnd => Self::damaged(error),
             Io(error) => error.into(),
             Full => io::Error::from(io::ErrorKind::StorageFull).into(),
-            Foreign { .. } | Stopped => io::Error::other(error).into(),
+            Foreign { .. } | Stopped | Unreadable(_) => io::Error::other(error).into(),
         }
     }
 }

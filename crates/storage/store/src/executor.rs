@@ -437,8 +437,11 @@ impl Work {
         in_flight: Batches,
     ) -> Result<Prefetched> {
         let mut tx = Transaction::looking_ahead(self.committed.clone(), in_flight);
-        machine.prepare(&self.commands, &mut tx)?;
-        Ok(tx.into_prefetched())
+        match machine.prepare(&self.commands, &mut tx) {
+            Err(error) if error.is_fault() => Err(error),
+            // The run reads whatever is left out.
+            _ => Ok(tx.into_prefetched()),
+        }
     }
 }
 

@@ -100,6 +100,8 @@ impl Folder {
         let mut opened = self.opened.lock();
         close(&mut opened);
         self.check_format()?;
+        // The index takes a read that keeps failing for damage, which it is not if all of them fail.
+        segments::check_readable(&*self.disk).map_err(segments::Error::from)?;
         let (log, checkpoint) = self.create(start)?;
         self.resume(log, checkpoint, true, &mut opened)
     }

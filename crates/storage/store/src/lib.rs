@@ -95,7 +95,7 @@ pub use pipeline::{Pipeline, Ran, RunJob};
 pub use reader::{Reader, Usage};
 pub use receipts::{CommandId, Receipt};
 pub use row::{Footprint, Row};
-pub use segments::{Account, Keyring};
+pub use segments::{Account, Keyring, retry_read};
 pub use snapshot::{InMemory, Snapshot};
 pub use space::{IndexSize, room_to_join_bytes};
 pub use tenure::Tenure;

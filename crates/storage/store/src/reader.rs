@@ -400,8 +400,7 @@ impl Shared {
     }
 
     pub fn fail(&self, error: &Error) {
-        use Error::{Missing, TooMuchWork, Trimmed, Unfinished, WouldBlock};
-        if !matches!(error, Trimmed | Missing(_) | WouldBlock | TooMuchWork | Unfinished) {
+        if error.is_fault() {
             self.fault.get_or_init(|| error.clone());
         }
     }

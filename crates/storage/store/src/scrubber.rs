@@ -83,6 +83,14 @@ impl Scrubber {
                     slots.start = Slot(number + 1);
                 }
                 Found::Damaged(entries) => return Err(segments::Error::Damaged { entries }.into()),
+                Found::Unreadable(entries) => {
+                    // This tells a bad sector from a fault of the device, which a later step outlasts.
+                    match shared.entries.log.read(entries.start) {
+                        Err(segments::Error::Unreadable(_)) => {}
+                        read => slots.start = read.map(|_| Slot(entries.start + 1))?,
+                    }
+                    break;
+                }
             }
         }
         if slots.is_empty() {

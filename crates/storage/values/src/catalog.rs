@@ -9,7 +9,7 @@ use parking_lot::{Mutex, RwLock};
 use paxos::{Address, Slot};
 use segments::{Disk, Result};
 
-use crate::file::{Folder, Located, ValueFile};
+use crate::file::{Folder, Located, ValueFile, or_no_copies};
 use crate::name::{End, Name, check_name};
 
 /// With as much again for the rest of a slot and the table, offsets still fit in 32 bits.
@@ -74,7 +74,7 @@ impl Values {
         for (file, name) in &unfinished {
             if name.end == End::Open {
                 let handle = folder.disk.open_to_write(&name.to_string())?;
-                file.load(&*handle)?;
+                file.load(&*folder.disk, &*handle)?;
                 file.cut(&*handle, folder.disk.block_bytes())?;
             }
             file.close_at(file.end(), folder)?;
@@ -89,7 +89,8 @@ impl Values {
         let (values, mut unfinished) = Self::list(segments::as_replayed(disk)?, options)?;
         unfinished.retain(|(_, name)| name.end == End::Open);
         for (file, name) in &unfinished {
-            values.0.folder.open(*name, file.id)?.map(|handle| file.load(&*handle)).transpose()?;
+            let folder = &values.0.folder;
+            folder.open(*name, file.id)?.map(|it| file.load(&*folder.disk, &*it)).transpose()?;
         }
         unfinished.iter().for_each(|(file, _)| values.0.update(file));
         Ok(values)
@@ -145,8 +146,8 @@ impl Values {
             assert!(!self.0.catalog.read().open.iter().any(|it| Arc::ptr_eq(it, &file)));
             if file.first < from {
                 // No release would reach these, and the file would never count as empty.
-                let cut = file.locate(Address::first_of(from)..Address::END, &self.0.folder)?;
-                cut.iter().flatten().for_each(Located::mark_dead);
+                let cut = file.locate(Address::first_of(from)..Address::END, &self.0.folder);
+                or_no_copies(cut)?.iter().flatten().for_each(Located::mark_dead);
             }
             file.close_at(from, &self.0.folder)?;
             self.0.update(&file);
@@ -160,7 +161,7 @@ impl Values {
     }
 
     /// The values whose frames have failed to read back since the last call. They count as absent
-    /// until the folder is opened again, or they are appended again.
+    /// until the folder is opened again, they are appended again, or a read that failed succeeds.
     pub fn take_damaged(&self) -> Vec<Address> {
         std::mem::take(&mut self.0.damaged.lock())
     }

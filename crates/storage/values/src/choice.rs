@@ -35,6 +35,7 @@ pub(crate) struct Size {
     bytes: u64,
     live_bytes: u64,
     dead_bytes: u64,
+    is_pinned: bool,
 }
 
 /// What a compaction may cost.
@@ -52,7 +53,12 @@ impl Size {
     pub fn of(file: &ValueFile) -> Self {
         let state = file.state.read();
         let live_bytes = state.live_bytes.min(state.bytes);
-        Self { bytes: state.bytes, live_bytes, dead_bytes: state.dead_bytes }
+        Self {
+            bytes: state.bytes,
+            live_bytes,
+            dead_bytes: state.dead_bytes,
+            is_pinned: state.is_pinned(),
+        }
     }
 
     pub fn garbage_bytes(&self) -> u64 {
@@ -101,7 +107,7 @@ pub(crate) fn best(sizes: &[Size], limits: &Limits) -> Option<Choice> {
             (copied, dead) = (copied + size.live_bytes, dead + size.dead_bytes);
             let is_too_much =
                 copied > file_bytes || bytes > (2 * SOURCE_FILES_MAX + 1) * file_bytes / 2;
-            if copied > limits.copied_bytes || last > first && is_too_much {
+            if size.is_pinned || copied > limits.copied_bytes || last > first && is_too_much {
                 break;
             }
             let mut consider = |gain: f64, cost: f64, has_donor| {
@@ -118,7 +124,7 @@ pub(crate) fn best(sizes: &[Size], limits: &Limits) -> Option<Choice> {
                 let cost = copied as f64 / file_bytes as f64 + CUTTING_COST;
                 consider(freed.max(surely_freed) as f64, cost, false);
             }
-            let donor = sizes.get(last + 1);
+            let donor = sizes.get(last + 1).filter(|it| !it.is_pinned);
             if let Some(gain) = donor.and_then(|it| limits.gain_with(it, bytes, copied)) {
                 consider(gain, 1.0 + FILLING_COST, true);
             }

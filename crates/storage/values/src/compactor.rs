@@ -17,7 +17,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use paxos::{Address, Slot};
-use segments::Result;
+use segments::{Error, Result};
 
 use crate::choice::{self, Choice, Limits, Size};
 use crate::conversion::{Conversion, Convert};
@@ -83,6 +83,14 @@ enum Need {
     Urgent(u64),
 }
 
+/// What a release has found of a live value: the state of its newest copy.
+#[derive(Clone, Copy, PartialEq)]
+enum Newest {
+    Absent,
+    Unreadable,
+    Present,
+}
+
 /// What paces the running compaction.
 #[derive(Default)]
 struct Plan {
@@ -126,24 +134,37 @@ impl Compactor {
     /// Of the values in `range`, only the ascending `live` ones are needed, now or ever again.
     /// Returns those of them that are absent.
     pub fn release(&mut self, range: Range<Address>, live: &[Address]) -> Result<Vec<Address>> {
-        let is_found =
-            self.values.fold_files(&range, vec![false; live.len()], |is_found, file| {
+        let start = (vec![Newest::Absent; live.len()], Vec::new());
+        let (newest, unread) =
+            self.values.fold_files(&range, start, |(newest, unread), file| {
                 let mut at = live.partition_point(|it| it.slot < file.first);
-                let is_dead = |address| {
+                let is_dead = |address, is_unreadable| {
                     at += live[at..].iter().take_while(|&&it| it < address).count();
                     // This also drops the older of two copies.
-                    live.get(at) != Some(&address) || std::mem::replace(&mut is_found[at], true)
+                    let is_dead = live.get(at) != Some(&address) || newest[at] == Newest::Present;
+                    if !is_dead && newest[at] == Newest::Absent {
+                        newest[at] =
+                            if is_unreadable { Newest::Unreadable } else { Newest::Present };
+                    }
+                    is_dead
                 };
-                let dead = file.locate_if(range.clone(), &self.values.0.folder, is_dead)?;
-                Ok(dead.map(|dead| dead.iter().for_each(Located::mark_dead)))
+                match file.locate_if(range.clone(), &self.values.0.folder, is_dead) {
+                    Err(Error::Unreadable(_)) => {
+                        unread.push(file.clone());
+                        Ok(Some(()))
+                    }
+                    dead => Ok(dead?.map(|dead| dead.iter().for_each(Located::mark_dead))),
+                }
             })?;
+        let absent = live.iter().zip(newest).filter(|(_, newest)| *newest != Newest::Present);
+        let absent = Vec::from_iter(absent.map(|(&address, _)| address));
+        for file in unread {
+            let next_absent = absent.get(absent.partition_point(|it| it.slot < file.first));
+            file.release_unread(range.start..next_absent.copied().unwrap_or(range.end));
+        }
         self.has_news = true;
         self.look();
-        Ok(live
-            .iter()
-            .zip(is_found)
-            .filter_map(|(&it, is_found)| (!is_found).then_some(it))
-            .collect())
+        Ok(absent)
     }
 
     /// Releases the first of `slots`, about a file of them, and has each file rewritten that then holds
@@ -227,7 +248,7 @@ impl Compactor {
             && (self.has_news || self.met_need < Need::Due && self.met_need < self.need())
     }
 
-    /// A full disk only ends the compaction.
+    /// A full disk or a failed read only ends the compaction.
     pub fn step(&mut self) -> Result<()> {
         if self.is_about_to_begin() {
             self.begin()?;

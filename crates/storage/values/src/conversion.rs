@@ -55,7 +55,7 @@ impl Conversion {
             let is_purged = self.purged.iter().any(|it| Arc::ptr_eq(it, file));
             let state = file.state.read();
             state.name.filter(|it| if is_purging { is_purged } else { it.is_old })?;
-            Some(state.live_bytes)
+            (!state.is_pinned()).then_some(state.live_bytes)
         };
         let mut due = files
             .iter()

@@ -3,11 +3,12 @@
 //! A [donor](crate::choice) stays, and what it gave then counts as dead in it.
 
 use std::collections::VecDeque;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use paxos::{Address, Slot};
-use segments::{Error, Result, WriteBuffer};
+use segments::{Error, Result, Unreadable, WriteBuffer};
 
 use crate::file::{Located, ValueFile};
 use crate::name::End;
@@ -101,7 +102,7 @@ impl Copier {
         self.would_work(self.pace)
     }
 
-    /// A full disk only ends the compaction.
+    /// A full disk or a failed read only ends the compaction.
     pub fn step(&mut self) -> Result<()> {
         let result = self.running.take().map_or(Ok(()), |compaction| self.go_on(compaction));
         self.set_pace(self.pace);
@@ -143,7 +144,10 @@ impl Copier {
         let (sources, donor_with_end) = (files.iter().map(with_end).collect(), donor.map(with_end));
         let living_in = |file: &Arc<ValueFile>| {
             let all = Address::default()..Address::END;
-            file.locate(all, &shared.folder).map(Option::unwrap_or_default)
+            match file.locate(all, &shared.folder) {
+                Err(Error::Unreadable(_)) if file.state.read().live_bytes == 0 => Ok(Vec::new()),
+                located => located.map(Option::unwrap_or_default),
+            }
         };
         let mut survivors = Vec::new();
         for file in files {
@@ -181,8 +185,12 @@ impl Copier {
         if self.running.is_none() {
             self.values.0.partial_bytes.store(0, Ordering::Relaxed);
         }
-        let Err(Error::Full) = result else { return result };
-        self.found_disk_full = true;
+        match result {
+            Err(Error::Full) => self.found_disk_full = true,
+            // That source is pinned now, and is not chosen again.
+            Err(Error::Unreadable(_)) => {}
+            result => return result,
+        }
         self.output.abandon()
     }
 
@@ -249,6 +257,9 @@ impl Copier {
                 Some(payload) => Some(payload),
                 None => {
                     alone = self.values.read_once(std::slice::from_ref(&copy));
+                    if alone.is_empty() && copy.is_alive() {
+                        return Err(Unreadable(io::Error::other("of a live value")).into());
+                    }
                     alone.first().map(|(_, payload)| &payload[..])
                 }
             };

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use lru::LruCache;
 use parking_lot::{Mutex, RwLock};
 use paxos::{Address, Slot};
-use segments::{Disk, File, Result};
+use segments::{Disk, Error, File, Result, Unreadable, read_around_bad_sectors};
 
 use crate::format::{self, BLOCK_CELLS, Cell, FileId, TRAILER_BYTES, Trailer};
 use crate::name::{End, Name};
@@ -43,8 +43,16 @@ pub(crate) struct State {
     pub recycled_bytes: u64,
     table: Table,
     /// A bit for each cell that is released, damaged, or has a newer copy.
-    dead: Vec<u64>,
+    dead: Bits,
+    /// And for each other one whose frame could not be read at the last try.
+    unreadable: Bits,
+    /// While the table cannot be read: the values below this are known to be dead or replaced.
+    unneeded_below: Option<Address>,
 }
+
+/// A set of cells, by their positions.
+#[derive(Default)]
+struct Bits(Vec<u64>);
 
 enum Table {
     Unread,
@@ -59,6 +67,8 @@ enum Table {
 pub(crate) struct Located {
     pub cell: Cell,
     position: usize,
+    /// Whether the last read of it failed.
+    pub is_unreadable: bool,
     pub source: Arc<Source>,
 }
 
@@ -81,7 +91,9 @@ impl ValueFile {
             is_cached: false,
             recycled_bytes: 0,
             table,
-            dead: Vec::new(),
+            dead: Bits::default(),
+            unreadable: Bits::default(),
+            unneeded_below: None,
         };
         Arc::new(Self { first: name.first, id: name.id(owner), state: RwLock::new(state) })
     }
@@ -94,10 +106,13 @@ impl ValueFile {
         self.state.read().end
     }
 
-    /// Whether it has the bytes of any value that is dead or truncated.
+    /// Whether it may have the bytes of any value that is dead or truncated.
     pub fn has_remains(self: &Arc<Self>, folder: &Folder) -> Result<bool> {
-        let Some(live) = self.locate(Address::default()..Address::END, folder)? else {
-            return Ok(false);
+        let live = match self.locate(Address::default()..Address::END, folder) {
+            Ok(Some(live)) => live,
+            Ok(None) => return Ok(false),
+            Err(Error::Unreadable(_)) => return Ok(true),
+            Err(error) => return Err(error),
         };
         Ok(match &self.state.read().table {
             Table::Unread => false,
@@ -112,15 +127,41 @@ impl ValueFile {
         range: Range<Address>,
         folder: &Folder,
     ) -> Result<Option<Vec<Located>>> {
-        self.locate_if(range, folder, |_| true)
+        self.locate_if(range, folder, |_, _| true)
     }
 
-    /// Those of them that are `wanted`.
+    /// Those of them that are `wanted`, which is also told [`Located::is_unreadable`].
     pub fn locate_if(
         self: &Arc<Self>,
         range: Range<Address>,
         folder: &Folder,
-        mut wanted: impl FnMut(Address) -> bool,
+        wanted: impl FnMut(Address, bool) -> bool,
+    ) -> Result<Option<Vec<Located>>> {
+        let located = self.try_to_locate(range, folder, wanted);
+        let is_unreadable = matches!(located, Err(Error::Unreadable(_)));
+        if is_unreadable != self.state.read().unneeded_below.is_some() {
+            self.state.write().unneeded_below =
+                is_unreadable.then(|| Address::first_of(self.first));
+        }
+        located
+    }
+
+    /// For a file whose table cannot be read: none of its values in `range` is needed.
+    pub fn release_unread(&self, range: Range<Address>) {
+        let state = &mut *self.state.write();
+        if let Some(below) = state.unneeded_below.as_mut().filter(|it| range.contains(it)) {
+            *below = range.end;
+            if range.end >= Address::first_of(state.end) {
+                state.live_bytes = 0;
+            }
+        }
+    }
+
+    fn try_to_locate(
+        self: &Arc<Self>,
+        range: Range<Address>,
+        folder: &Folder,
+        mut wanted: impl FnMut(Address, bool) -> bool,
     ) -> Result<Option<Vec<Located>>> {
         loop {
             let state = self.state.read();
@@ -133,36 +174,44 @@ impl ValueFile {
             };
             let named = Address::all_of(self.first..state.end);
             let range = range.start.max(named.start)..range.end.min(named.end);
-            let Some((skipped, cells)) = state.table.cells(range, &*handle, self.id) else {
+            let cells = state.table.cells(range, &*folder.disk, &*handle, self.id)?;
+            let Some((skipped, cells)) = cells else {
                 drop(state);
-                self.load(&*handle)?;
+                self.load(&*folder.disk, &*handle)?;
                 continue;
             };
             let source = Arc::new(Source { file: self.clone(), handle });
-            let cells = (skipped..)
-                .zip(cells)
-                .filter(|&(at, cell)| !state.is_dead(at) && wanted(cell.address));
-            let located = |(position, cell)| Located { cell, position, source: source.clone() };
+            let cells = (skipped..).zip(cells).filter(|&(at, cell)| {
+                !state.dead.contains(at) && wanted(cell.address, state.unreadable.contains(at))
+            });
+            let located = |(position, cell)| Located {
+                cell,
+                position,
+                is_unreadable: state.unreadable.contains(position),
+                source: source.clone(),
+            };
             return Ok(Some(cells.map(located).collect()));
         }
     }
 
-    /// Reads the table, or failing that the frames.
-    pub fn load(&self, handle: &dyn File) -> Result<()> {
+    /// Reads the table, or failing that the frames. After an error nothing has changed.
+    pub fn load(&self, disk: &dyn Disk, handle: &dyn File) -> Result<()> {
         let mut state = self.state.write();
         let is_open = state.name.is_some_and(|name| name.end == End::Open);
         let length = handle.length()?;
-        let (trailer, cells) = match self.read_table(handle, length) {
+        let (trailer, cells) = match self.read_table(disk, handle, length)? {
             Some((trailer, cells)) => (Some(trailer), cells),
-            None => (None, format::scan(&read_all(handle, length), self.id)),
+            None => {
+                (None, format::scan(&read_around_bad_sectors(disk, handle, 0..length)?, self.id))
+            }
         };
         if is_open {
             state.end = cells.last().map_or(self.first, |last| last.address.slot + 1);
         }
         let end = state.end;
         let kept = cells.iter().filter(|cell| cell.address.slot < end);
-        (state.live_bytes, state.dead) = (kept.map(Cell::stored_bytes).sum(), Vec::new());
-        state.dead_bytes = 0;
+        (state.live_bytes, state.dead) = (kept.map(Cell::stored_bytes).sum(), Bits::default());
+        (state.dead_bytes, state.unreadable) = (0, Bits::default());
         state.table = Table::InMemory(cells);
         state.use_table(trailer);
         Ok(())
@@ -203,16 +252,23 @@ impl ValueFile {
         Ok(())
     }
 
-    fn read_table(&self, handle: &dyn File, length: u64) -> Option<(Trailer, Vec<Cell>)> {
-        let end = read(handle, length.saturating_sub(TRAILER_BYTES as u64)..length);
-        let trailer = Trailer::parse(&end, length, self.id)?;
+    fn read_table(
+        &self,
+        disk: &dyn Disk,
+        handle: &dyn File,
+        length: u64,
+    ) -> Result<Option<(Trailer, Vec<Cell>)>, Unreadable> {
+        let read = |place| read_around_bad_sectors(disk, handle, place);
+        let end = read(length.saturating_sub(TRAILER_BYTES as u64)..length)?;
+        let Some(trailer) = Trailer::parse(&end, length, self.id) else { return Ok(None) };
         let place = trailer.place_of(0..trailer.cells.div_ceil(BLOCK_CELLS));
-        let cells = format::parse_blocks(&read(handle, place.clone()), place.clone(), self.id)?;
+        let cells = format::parse_blocks(&read(place.clone())?, place.clone(), self.id);
+        let Some(cells) = cells else { return Ok(None) };
         // `recover` reads files that a provider may have forged, MACs and all.
         let is_sound = cells
             .is_sorted_by(|a, b| a.address < b.address && a.frame().end <= b.frame().start)
             && cells.last().is_none_or(|last| last.frame().end <= place.start);
-        is_sound.then_some((trailer, cells))
+        Ok(is_sound.then_some((trailer, cells)))
     }
 }
 
@@ -234,12 +290,12 @@ impl State {
         }
     }
 
-    fn is_dead(&self, position: usize) -> bool {
-        self.dead.get(position / 64).is_some_and(|word| word >> (position % 64) & 1 == 1)
+    /// Whether it may have a value that is needed and cannot be read. No compaction may take it then.
+    pub fn is_pinned(&self) -> bool {
+        self.live_bytes > 0 && (self.unneeded_below.is_some() || !self.unreadable.is_empty())
     }
 
-    fn mark_dead(&mut self, located: &Located) {
-        let Located { cell, position, .. } = *located;
+    fn is_alive(&self, &Located { cell, position, .. }: &Located) -> bool {
         // A table that was rebuilt since has other positions.
         let is_same = match &self.table {
             Table::InMemory(cells) => {
@@ -247,11 +303,33 @@ impl State {
             }
             Table::Unread | Table::OnDisk(..) => true,
         };
-        if is_same && !self.is_dead(position) {
-            self.dead.resize(self.dead.len().max(position / 64 + 1), 0);
-            self.dead[position / 64] |= 1 << (position % 64);
+        is_same && !self.dead.contains(position)
+    }
+
+    fn mark_dead(&mut self, located: &Located) {
+        let Located { cell, position, .. } = *located;
+        if self.is_alive(located) {
+            self.dead.set(position, true);
+            self.unreadable.set(position, false);
             self.live_bytes = self.live_bytes.saturating_sub(cell.stored_bytes());
             self.dead_bytes += cell.stored_bytes();
+        }
+    }
+}
+
+impl Bits {
+    fn contains(&self, position: usize) -> bool {
+        self.0.get(position / 64).is_some_and(|word| word >> (position % 64) & 1 == 1)
+    }
+
+    fn is_empty(&self) -> bool {
+        self.0.iter().all(|&word| word == 0)
+    }
+
+    fn set(&mut self, position: usize, is_in: bool) {
+        if self.contains(position) != is_in {
+            self.0.resize(self.0.len().max(position / 64 + 1), 0);
+            self.0[position / 64] ^= 1 << (position % 64);
         }
     }
 }
@@ -261,31 +339,46 @@ impl Table {
     fn cells(
         &self,
         range: Range<Address>,
+        disk: &dyn Disk,
         handle: &dyn File,
         id: FileId,
-    ) -> Option<(usize, Vec<Cell>)> {
+    ) -> Result<Option<(usize, Vec<Cell>)>, Unreadable> {
         let within = |skipped: usize, cells: &[Cell]| {
             let from = cells.partition_point(|cell| cell.address < range.start);
             let wanted = cells[from..].iter().take_while(|cell| cell.address < range.end);
             (skipped + from, wanted.copied().collect())
         };
-        match self {
+        Ok(match self {
             Self::Unread => None,
             Self::InMemory(cells) => Some(within(0, cells)),
             Self::OnDisk(trailer, fences) => {
                 let first = fences.partition_point(|&it| it <= range.start).saturating_sub(1);
                 let end = fences.partition_point(|&it| it < range.end).max(first);
                 let place = trailer.place_of(first..end);
-                let cells = format::parse_blocks(&read(handle, place.clone()), place, id);
+                let blocks = read_around_bad_sectors(disk, handle, place.clone())?;
+                let cells = format::parse_blocks(&blocks, place, id);
                 cells.map(|cells| within(first * BLOCK_CELLS, &cells))
             }
-        }
+        })
     }
 }
 
 impl Located {
     pub fn mark_dead(&self) {
         self.source.file.state.write().mark_dead(self);
+    }
+
+    pub fn is_alive(&self) -> bool {
+        self.source.file.state.read().is_alive(self)
+    }
+
+    pub fn mark_unreadable(&self, is_unreadable: bool) {
+        if is_unreadable != self.is_unreadable {
+            let mut state = self.source.file.state.write();
+            if state.is_alive(self) {
+                state.unreadable.set(self.position, is_unreadable);
+            }
+        }
     }
 }
 
@@ -309,25 +402,12 @@ impl Folder {
     }
 }
 
-/// A read that the device fails counts as damage, and yields no bytes.
-pub(crate) fn read(handle: &dyn File, place: Range<u64>) -> Vec<u8> {
-    handle.read_at(place.start, (place.end - place.start) as usize).unwrap_or_default()
-}
-
-pub(crate) fn read_from_device(handle: &dyn File, place: Range<u64>) -> Vec<u8> {
-    handle.read_from_device(place.start, (place.end - place.start) as usize).unwrap_or_default()
-}
-
-/// With zeros in place of what cannot be read.
-fn read_all(handle: &dyn File, length: u64) -> Vec<u8> {
-    const STEP_BYTES: u64 = 256 << 10;
-    let mut bytes = Vec::with_capacity(length as usize);
-    for start in (0..length).step_by(STEP_BYTES as usize) {
-        let end = length.min(start + STEP_BYTES);
-        bytes.extend(read(handle, start..end));
-        bytes.resize(end as usize, 0);
+/// For a caller that drops nothing on the word of the answer: a table that cannot be read lists no copy.
+pub(crate) fn or_no_copies(located: Result<Option<Vec<Located>>>) -> Result<Option<Vec<Located>>> {
+    match located {
+        Err(Error::Unreadable(_)) => Ok(Some(Vec::new())),
+        located => located,
     }
-    bytes
 }
 
 fn unless_missing(result: io::Result<()>) -> io::Result<()> {

@@ -22,6 +22,7 @@
 //! | What happened | How it shows | What is done |
 //! |---|---|---|
 //! | Torn or flipped frame | Its MAC or checksum fails | It counts as absent; see [`Values::take_damaged`] |
+//! | A frame or a table cannot be read | [`segments::Unreadable`] | Its values count as absent, but reads still try them. The file stays until they are dead, replaced or read |
 //! | Damaged or absent table | A MAC fails | It is rebuilt from the frames |
 //! | Missing file | Nothing, until the next release | That names the live values that were in it |
 //! | Crash while appending | An open file | It is cut and closed after its last intact frame |

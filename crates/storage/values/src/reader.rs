@@ -6,10 +6,10 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use paxos::Address;
-use segments::{File, Result};
+use segments::{File, Result, Unreadable};
 
 use crate::Values;
-use crate::file::{self, Located, ValueFile};
+use crate::file::{Located, ValueFile, or_no_copies};
 
 /// Reading this much more takes about as long as asking a solid-state disk again.
 const SKIPPED_BYTES_MAX: u64 = 16 << 10;
@@ -26,6 +26,9 @@ const SCRUBBED_FILE_BYTES_MIN: u64 = 4096;
 
 /// Bounds memory. The next scrub or release finds whatever is left out.
 const DAMAGED_MAX: usize = 1 << 16;
+
+/// Reads so many bytes at an offset.
+type Read = fn(&dyn File, u64, usize) -> Result<Vec<u8>, Unreadable>;
 
 /// The values that were found, of those asked for below `end`.
 pub struct Page {
@@ -107,9 +110,12 @@ impl Values {
         Ok(Page { values: self.read_copies(&chosen, SKIPPED_BYTES_MAX), end })
     }
 
-    /// Those of the ascending `addresses` of which no copy is known. It reads no frame.
+    /// Those of the ascending `addresses` that need a new copy: none is known, or the newest could
+    /// not be read. It reads no frame.
     pub fn absent(&self, addresses: &[Address]) -> Result<Vec<Address>> {
-        let (present, _) = self.locate_listed(addresses, u64::MAX)?;
+        let (mut present, _) = self.locate_listed(addresses, u64::MAX)?;
+        present.dedup_by_key(|it| it.cell.address);
+        present.retain(|it| !it.is_unreadable);
         let is_absent =
             |it: &&Address| present.binary_search_by_key(*it, |it| it.cell.address).is_err();
         Ok(addresses.iter().filter(is_absent).copied().collect())
@@ -145,7 +151,8 @@ impl Values {
     /// Every copy in `range`: ascending, and for each address the newest first.
     pub(crate) fn locate(&self, range: Range<Address>) -> Result<Vec<Located>> {
         let mut copies = self.fold_files(&range, Vec::new(), |copies, file| {
-            Ok(file.locate(range.clone(), &self.0.folder)?.map(|found| copies.extend(found)))
+            let found = or_no_copies(file.locate(range.clone(), &self.0.folder))?;
+            Ok(found.map(|found| copies.extend(found)))
         })?;
         copies.sort_by_key(|copy| copy.cell.address);
         Ok(copies)
@@ -176,7 +183,11 @@ impl Values {
 
     /// From the device, and without pushing out of the cache what clients read.
     pub(crate) fn read_once(&self, copies: &[Located]) -> Vec<(Address, Bytes)> {
-        self.read_copies_by(file::read_from_device, copies, BULK_SKIPPED_BYTES_MAX)
+        self.read_copies_by(
+            |file, at, length| file.read_from_device(at, length),
+            copies,
+            BULK_SKIPPED_BYTES_MAX,
+        )
     }
 
     fn locate_listed(
@@ -205,41 +216,52 @@ impl Values {
     }
 
     fn read_copies(&self, copies: &[Located], skipped_bytes_max: u64) -> Vec<(Address, Bytes)> {
-        self.read_copies_by(file::read, copies, skipped_bytes_max)
+        self.read_copies_by(|file, at, length| file.read_at(at, length), copies, skipped_bytes_max)
     }
 
     /// The first intact copy of each address. The others that are not intact are marked.
     fn read_copies_by(
         &self,
-        read: fn(&dyn File, Range<u64>) -> Vec<u8>,
+        read: Read,
         copies: &[Located],
         skipped_bytes_max: u64,
     ) -> Vec<(Address, Bytes)> {
         let mut values = Vec::<(Address, Bytes)>::with_capacity(copies.len());
         for run in runs(copies, skipped_bytes_max) {
             let (place, source) = (place_of(run), &run[0].source);
-            let bytes = Bytes::from(read(&*source.handle, place.clone()));
+            let read = |place: Range<u64>| {
+                read(&*source.handle, place.start, (place.end - place.start) as usize)
+                    .map(Bytes::from)
+            };
+            let together = read(place.clone());
             for copy @ Located { cell, .. } in run {
-                let at = ((cell.frame().start - place.start) as usize).min(bytes.len());
-                let id = source.file.id;
-                let mut payload = cell.payload(&bytes[at..], id).map(|it| bytes.slice_ref(it));
-                if payload.is_none() && run.len() > 1 {
+                let payload_at = |at: u64, bytes: &Bytes| {
+                    let payload = cell.payload(bytes.get(at as usize..)?, source.file.id)?;
+                    Some(bytes.slice_ref(payload))
+                };
+                let at = cell.frame().start - place.start;
+                let payload = match together.as_ref().ok().and_then(|it| payload_at(at, it)) {
                     // One bad sector fails the whole read.
-                    let frame = read(&*source.handle, cell.frame());
-                    payload = cell.payload(&frame, id).map(Bytes::copy_from_slice);
-                }
+                    None => read(cell.frame()).map(|frame| payload_at(0, &frame)),
+                    intact => Ok(intact),
+                };
+                copy.mark_unreadable(payload.is_err());
+                let is_found = values.last().is_some_and(|(last, _)| *last == cell.address);
                 match payload {
-                    Some(_) if values.last().is_some_and(|(last, _)| *last == cell.address) => {}
-                    Some(payload) => values.push((cell.address, payload)),
-                    None => self.note_damaged(copy),
+                    Ok(None) => {
+                        copy.mark_dead();
+                        self.report(copy);
+                    }
+                    _ if is_found => {}
+                    Ok(Some(payload)) => values.push((cell.address, payload)),
+                    Err(Unreadable(_)) => self.report(copy),
                 }
             }
         }
         values
     }
 
-    fn note_damaged(&self, copy: &Located) {
-        copy.mark_dead();
+    fn report(&self, copy: &Located) {
         let mut damaged = self.0.damaged.lock();
         if damaged.len() < DAMAGED_MAX {
             damaged.push(copy.cell.address);

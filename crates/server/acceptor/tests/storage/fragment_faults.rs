@@ -9,11 +9,11 @@ use segments::{Disk, MemoryDisk};
 use crate::history::History;
 use crate::node::{Node, OPTIONS, SEAT};
 
-const END: Slot = Slot(24);
+pub const END: Slot = Slot(24);
 const COMMITTED: Slot = Slot(20);
 
 /// A node that has taken its slots one at a time. The first half are trimmed, and it was restarted.
-fn filled() -> History {
+pub fn filled() -> History {
     let mut history = History::new(OPTIONS);
     history.deal(END.0 as usize);
     for end in 1..=END.0 {
@@ -24,7 +24,7 @@ fn filled() -> History {
     history
 }
 
-fn value_files(disk: &MemoryDisk) -> Vec<(String, u64)> {
+pub fn value_files(disk: &MemoryDisk) -> Vec<(String, u64)> {
     disk.list().unwrap().into_iter().filter(|(name, _)| name.ends_with(".values")).collect()
 }
 
@@ -32,7 +32,7 @@ fn value_bytes(disk: &MemoryDisk) -> u64 {
     value_files(disk).iter().map(|(_, bytes)| bytes).sum()
 }
 
-fn scrub(history: &History) {
+pub fn scrub(history: &History) {
     let mut from = Some(Address::default());
     while let Some(address) = from {
         from = history.node.storage.share_reader().scrub_fragments(address, 200).unwrap();

@@ -7,7 +7,7 @@
 //!
 //! The id is in the name, where rot cannot change it. So a wrong key, which stops the start, is told
 //! from a damaged keyring, which costs a refill like any other damage. A missing one stops the start
-//! too: it was most likely left out of a copy, and can be put back.
+//! too: it was most likely left out of a copy, and can be put back. So does one that cannot be read.
 
 mod source;
 
@@ -187,10 +187,13 @@ impl<'a> Folder<'a> {
 
 /// Empty if it is damaged.
 fn read_keyring(path: &Path, disk_key: &Key) -> Result<Keys> {
-    let stored = match fs::read(path) {
-        Err(error) if store::index::is_device_fault(&error) => Vec::new(),
-        stored => stored.with_context(|| format!("cannot read {}", path.display()))?,
-    };
+    let stored = store::retry_read(|| fs::read(path)).with_context(|| {
+        format!(
+            "cannot read {}. Nothing was changed. If it is lost for good, empty the folder: it is \
+             then refilled from the other nodes",
+            path.display()
+        )
+    })?;
     let keys = Zeroizing::new(Keyring::new([disk_key]).decrypt_whole(&stored).unwrap_or_default());
     if keys.is_empty() {
         tracing::warn!("{} is damaged, so its files will be refilled", path.display());

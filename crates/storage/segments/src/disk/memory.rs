@@ -10,6 +10,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, RngExt, SeedableRng};
 
 use super::{Disk, File};
+use crate::Unreadable;
 
 /// Smaller than an entry's header, so that tears fall everywhere.
 const BLOCK_BYTES: usize = 16;
@@ -37,6 +38,9 @@ struct Folder {
     fail_next_sync: bool,
     changes_until_power_cut: Option<u32>,
     syncs: u64,
+    reads: u64,
+    /// By their numbers.
+    failing_reads: Range<u64>,
 }
 
 #[derive(Clone)]
@@ -54,6 +58,10 @@ struct Contents {
     unsynced: Vec<(Range<usize>, Vec<u8>)>,
     /// All that it held before a shortening that is not yet synced.
     uncut: Option<Vec<u8>>,
+    /// No read of this byte succeeds until it is written again.
+    bad_byte: Option<usize>,
+    /// This one is wrong on the device, and right in the cache.
+    hidden_rot: Option<usize>,
 }
 
 struct MemoryFile {
@@ -138,6 +146,27 @@ impl MemoryDisk {
     /// The next sync of a file fails, and loses the writes that it should have saved.
     pub fn fail_next_sync(&self) {
         self.0.lock().fail_next_sync = true;
+    }
+
+    /// Fails these reads, where the next one is number 0.
+    pub fn fail_reads(&self, reads: Range<u64>) {
+        let folder = &mut *self.0.lock();
+        folder.failing_reads = folder.reads + reads.start..folder.reads.saturating_add(reads.end);
+    }
+
+    /// Gives a file a bad sector, which a write mends.
+    pub fn break_sector(&self, name: &str, offset: usize) {
+        self.0.lock().names[name].lock().bad_byte = Some(offset);
+    }
+
+    /// Flips a bit that only [`File::read_from_device`] shows.
+    pub fn rot_beneath_cache(&self, name: &str, offset: usize) {
+        self.0.lock().names[name].lock().hidden_rot = Some(offset);
+    }
+
+    /// How often a file has been read.
+    pub fn reads(&self) -> u64 {
+        self.0.lock().reads
     }
 
     /// Lets so many more writes, syncs and changes of names through, and fails the rest until
@@ -258,10 +287,26 @@ impl File for MemoryFile {
         Ok(self.inode.lock().bytes.len() as u64)
     }
 
-    fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        let contents = self.inode.lock();
+    fn read_at(&self, offset: u64, length: usize) -> Result<Vec<u8>, Unreadable> {
+        let (mut folder, contents) = (self.folder.lock(), self.inode.lock());
+        let place = offset as usize..(offset as usize).saturating_add(length);
+        let fails = folder.failing_reads.contains(&folder.reads)
+            || contents.bad_byte.is_some_and(|it| place.contains(&it));
+        folder.reads += 1;
+        if fails {
+            return Err(io::Error::other("simulated failure of a read").into());
+        }
         let rest = contents.bytes.get(offset as usize..).unwrap_or_default();
         Ok(rest[..length.min(rest.len())].to_vec())
+    }
+
+    fn read_from_device(&self, offset: u64, length: usize) -> Result<Vec<u8>, Unreadable> {
+        let mut bytes = self.read_at(offset, length)?;
+        let rot = self.inode.lock().hidden_rot.and_then(|at| at.checked_sub(offset as usize));
+        if let Some(byte) = rot.and_then(|at| bytes.get_mut(at)) {
+            *byte ^= 1;
+        }
+        Ok(bytes)
     }
 
     fn uncache(&self, _offset: u64, _length: usize) {}
@@ -280,6 +325,7 @@ impl File for MemoryFile {
         contents.bytes.resize(old_length + growth, 0);
         let replaced = contents.bytes[place.start..old_length.clamp(place.start, place.end)].into();
         contents.bytes[place.clone()].copy_from_slice(blocks);
+        contents.bad_byte.take_if(|it| place.contains(it));
         contents.unsynced.push((place, replaced));
         Ok(())
     }

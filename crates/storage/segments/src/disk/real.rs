@@ -22,7 +22,7 @@ use super::side_thread::SideThread;
 use super::spares::{Spares, is_spare};
 use super::{Disk, File, Job, WriteBuffer, page_cache};
 use crate::frame::Blocks;
-use crate::{Account, without_salt};
+use crate::{Account, Unreadable, without_salt};
 
 const BLOCK_BYTES: usize = 4096;
 /// A larger probe writes the same place again, and so takes no more space.
@@ -255,7 +255,7 @@ impl File for RealFile {
         Ok(self.cached.metadata()?.len())
     }
 
-    fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+    fn read_at(&self, offset: u64, length: usize) -> Result<Vec<u8>, Unreadable> {
         let mut bytes = Vec::with_capacity(length);
         while bytes.len() < length {
             let offset = offset + bytes.len() as u64;
@@ -263,25 +263,25 @@ impl File for RealFile {
             match rustix::io::pread(&self.cached, rest, offset) {
                 Ok(0) => break,
                 Ok(_) | Err(rustix::io::Errno::INTR) => {}
-                Err(error) => return Err(error.into()),
+                Err(error) => return Err(Unreadable(error.into())),
             }
         }
         bytes.truncate(length);
         Ok(bytes)
     }
 
-    fn read_into(&self, offset: u64, to: &mut [u8]) -> io::Result<usize> {
-        self.cached.read_at(to, offset)
+    fn read_into(&self, offset: u64, to: &mut [u8]) -> Result<usize, Unreadable> {
+        Ok(self.cached.read_at(to, offset)?)
     }
 
-    fn read_once(&self, offset: u64, blocks: &mut [u8]) -> io::Result<usize> {
+    fn read_once(&self, offset: u64, blocks: &mut [u8]) -> Result<usize, Unreadable> {
         match self.direct_reader() {
-            Some(direct) => direct.read_at(blocks, offset),
+            Some(direct) => Ok(direct.read_at(blocks, offset)?),
             None => super::read_and_uncache(self, offset, blocks),
         }
     }
 
-    fn read_from_device(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+    fn read_from_device(&self, offset: u64, length: usize) -> Result<Vec<u8>, Unreadable> {
         let Some(direct) = self.direct_reader() else {
             return super::read_uncached(self, offset, length);
         };

@@ -8,8 +8,7 @@ use bytes::Bytes;
 
 use super::BYTES_MAX;
 use super::record::{self, Part, Record};
-use crate::table::read_around_errors;
-use crate::{Disk, File, Result};
+use crate::{Disk, File, Result, Unreadable, read_around_bad_sectors};
 
 /// A folder has one. More are from copies that were mixed, or forged to waste a reader's time.
 const JOURNALS_MAX: usize = 4;
@@ -29,7 +28,7 @@ pub fn replay(disk: &dyn Disk) -> Result<()> {
     for (name, patches) in find_patches(disk, &names, Disk::open_to_write)? {
         let file = disk.open_to_write(&name)?;
         for patch in patches {
-            write_patch(&*file, &patch, disk.block_bytes() as u64)?;
+            write_patch(disk, &*file, &patch)?;
         }
         file.sync()?;
     }
@@ -50,7 +49,7 @@ fn find_patches<D: Disk + ?Sized>(
     disk: &D,
     names: &[String],
     open: fn(&D, &str) -> io::Result<Arc<dyn File>>,
-) -> io::Result<BTreeMap<String, Patches>> {
+) -> Result<BTreeMap<String, Patches>> {
     // A node that is running may rename or delete a file at any moment.
     let open = |name: &str| match open(disk, name) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
@@ -60,7 +59,7 @@ fn find_patches<D: Disk + ?Sized>(
     let journals = names.iter().filter_map(|name| Some((name, record::salt_of(name)?)));
     for (journal, salt) in journals.take(JOURNALS_MAX) {
         let Some(file) = open(journal)? else { continue };
-        let bytes = read_around_errors(&*file, BYTES_MAX)?.into();
+        let bytes = read_around_bad_sectors(disk, &*file, 0..file.length()?.min(BYTES_MAX))?.into();
         let mut records = Record::scan(&bytes, salt, disk.block_bytes());
         records.sort_by_key(|(record, _)| record.number);
         let files = BTreeMap::from_iter(names.iter().map(|it| (record::file_id(salt, it), it)));
@@ -69,7 +68,7 @@ fn find_patches<D: Disk + ?Sized>(
         if let Some((Record { values: Some(values), is_copied: false, .. }, _)) = records.last()
             && let Some(name) = files.get(&values.file)
             && let Some(file) = open(name)?
-            && !holds(&*file, values)?
+            && !holds(disk, &*file, values)?
         {
             records.pop();
         }
@@ -84,19 +83,19 @@ fn find_patches<D: Disk + ?Sized>(
     Ok(patches)
 }
 
-fn holds(file: &dyn File, part: &Part) -> io::Result<bool> {
-    let read = || file.read_at(part.place.start.into(), part.place.len());
-    Ok(u64::from(part.place.end) <= file.length()? && read().is_ok_and(|bytes| part.is(&bytes)))
+fn holds(disk: &(impl Disk + ?Sized), file: &dyn File, part: &Part) -> Result<bool> {
+    let place = u64::from(part.place.start)..u64::from(part.place.end);
+    Ok(place.end <= file.length()? && part.is(&read_around_bad_sectors(disk, file, place)?))
 }
 
 /// A block that is right is left alone: the records of its other bytes may have been written over.
-fn write_patch(file: &dyn File, patch: &(u64, Bytes), block_bytes: u64) -> io::Result<()> {
+fn write_patch(disk: &dyn Disk, file: &dyn File, patch: &(u64, Bytes)) -> Result<()> {
+    let block_bytes = disk.block_bytes() as u64;
     let start = patch.0 / block_bytes * block_bytes;
     let end = (patch.0 + patch.1.len() as u64).next_multiple_of(block_bytes);
     let length = end.min(file.length()? / block_bytes * block_bytes).saturating_sub(start) as usize;
     for at in (start..).step_by(block_bytes as usize).take(length / block_bytes as usize) {
-        // A block that the device cannot read is as good as torn.
-        let found = file.read_at(at, block_bytes as usize).unwrap_or_default();
+        let found = read_around_bad_sectors(disk, file, at..at + block_bytes)?;
         let mut block = found.clone();
         block.resize(block_bytes as usize, 0);
         apply(patch, at, &mut block);
@@ -176,7 +175,7 @@ impl File for PatchedFile {
         self.file.length()
     }
 
-    fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+    fn read_at(&self, offset: u64, length: usize) -> Result<Vec<u8>, Unreadable> {
         let mut bytes = self.file.read_at(offset, length)?;
         self.patches.iter().for_each(|patch| apply(patch, offset, &mut bytes));
         Ok(bytes)

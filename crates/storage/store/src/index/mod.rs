@@ -26,7 +26,6 @@ pub(crate) use lanes::map_in_lanes;
 pub(crate) use lsm::LsmIndex;
 #[cfg(feature = "sim")]
 pub use memory::MemoryIndex;
-pub use tables::is_device_fault;
 
 pub use crate::memtable::Memtable;
 use crate::merge::{KeyRange, Layer};

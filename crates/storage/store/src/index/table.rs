@@ -284,7 +284,8 @@ pub fn path(tree: &Path, id: u64) -> PathBuf {
 
 fn read_span(file: &File, (offset, size): Span) -> Result<Vec<u8>> {
     let mut bytes = vec![0; size as usize];
-    file.read_exact_at(&mut bytes, offset).map(|()| bytes).map_err(read_error)
+    segments::retry_read(|| file.read_exact_at(&mut bytes, offset)).map_err(read_error)?;
+    Ok(bytes)
 }
 
 fn wrong_block() -> Error {

@@ -1,6 +1,6 @@
 //! A checkpoint on disk: sorted runs of immutable tables, and how rows are spelled in them.
 
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
 use std::mem;
 use std::sync::Arc;
 
@@ -9,7 +9,6 @@ use itertools::Itertools;
 use lsm_tree::table::filter::standard_bloom::Builder as Bloom;
 use lsm_tree::{InternalValue, Slice};
 use paxos::Slot;
-use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use super::table::TableReader;
@@ -204,20 +203,14 @@ fn layer(run: &Run, from: Slice, to: Slice, wait: Wait) -> Layer<'_> {
     }))
 }
 
-/// For what went wrong in a read. A sector that cannot be read is damage, as it is in the log.
+/// For what went wrong in a [repeated](segments::retry_read) read. A bad sector is damage.
 pub fn read_error(error: impl Into<lsm_tree::Error>) -> Error {
     match error.into() {
-        lsm_tree::Error::Io(error) if is_device_fault(&error) => {
+        lsm_tree::Error::Io(error) if segments::is_device_fault(&error) => {
             Error::damaged(format!("the index is unreadable: {error}"))
         }
         other => other.into(),
     }
-}
-
-/// The last three are how the block layer and file systems report a bad medium or checksum.
-pub fn is_device_fault(error: &io::Error) -> bool {
-    let faults = [Errno::IO, Errno::NODATA, Errno::BADMSG, Errno::UCLEAN];
-    Errno::from_io_error(error).is_some_and(|errno| faults.contains(&errno))
 }
 
 impl From<lsm_tree::Error> for Error {

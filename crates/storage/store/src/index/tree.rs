@@ -264,7 +264,7 @@ pub fn path(parent: &Path, number: u64) -> PathBuf {
 }
 
 fn read_manifest(tree: &Path, keyring: &Keyring) -> Result<Levels<Listing>> {
-    let stored = match fs::read(tree.join(MANIFEST)) {
+    let stored = match segments::retry_read(|| fs::read(tree.join(MANIFEST))) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Levels::new()),
         stored => stored.map_err(read_error)?,
     };

@@ -25,6 +25,19 @@ impl StateMachine for Timekeeper {
     }
 }
 
+/// Its look-ahead finds a block of the index that is not in memory.
+struct ColdStart;
+
+impl StateMachine for ColdStart {
+    fn execute(&self, command: Bytes, _: &mut Transaction) -> Result<Bytes> {
+        Ok(command)
+    }
+
+    fn prepare(&self, _: &[Bytes], _: &mut Transaction) -> Result<()> {
+        Err(Error::WouldBlock)
+    }
+}
+
 fn start(machine: impl StateMachine) -> (Rig, Pipeline) {
     let options = options(1 << 20, 1000);
     let rig = Rig::new(in_memory(&options).0, options.clone());
@@ -34,6 +47,14 @@ fn start(machine: impl StateMachine) -> (Rig, Pipeline) {
 
 fn replies(ran: &Ran) -> Vec<Bytes> {
     ran.batches.iter().flat_map(|it| it.replies.clone()).map(Result::unwrap).collect()
+}
+
+/// CO1.
+#[test]
+fn a_look_ahead_that_would_wait_for_the_disk_fails_no_run() {
+    let (rig, mut pipeline) = start(ColdStart);
+    let ran = pipeline.job(rig.work(vec!["command".into()]), u64::MAX).run().unwrap();
+    assert_eq!(replies(&ran), ["command"]);
 }
 
 #[test]

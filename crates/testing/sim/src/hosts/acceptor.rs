@@ -459,7 +459,9 @@ impl AcceptorHost {
     pub fn check_files_are_blind(&self) {
         let disk = &self.machine.disk;
         for (name, length) in disk.list().expect("reads work") {
-            let bytes = disk.open(&name).and_then(|file| file.read_at(0, length as usize));
+            let bytes = disk
+                .open(&name)
+                .and_then(|file| file.read_at(0, length as usize).map_err(|it| it.0));
             assert!(!shows_a_record(&bytes.expect("reads work")), "P3: a file shows a record");
         }
     }

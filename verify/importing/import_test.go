@@ -203,16 +203,7 @@ func TestASourceThatWasPutBackAndWrittenAgainIsRefused(t *testing.T) {
 	c, ours := startTarget(t, cluster.Options{})
 	port := portsForEtcd()
 	for _, run := range [][2]string{{"500 mg", ready}, {"500 mg", "An earlier run checked"}, {"10 mg", "the records differ"}} {
-		t.Run(run[1], func(t *testing.T) {
-			twin := startEtcdAt(t, port)
-			for patient := range 25 {
-				var puts []clientv3.Op
-				for note := range 100 {
-					puts = append(puts, clientv3.OpPut(fmt.Sprint(partition(patient), note), "same"))
-				}
-				_, err := twin.Txn(bounded(t)).Then(puts...).Commit()
-				must(t, err)
-			}
+		inOneLife(t, port, func(twin source) {
 			put(t, twin.Client, "ward/dose", run[0])
 			twin.importInto(t, c, "--follow").awaitText(run[1])
 		})

@@ -12,23 +12,49 @@ import (
 	"blindlog/verify/cluster"
 )
 
-// No signal can be timed between two shards' last steps, so the test takes the first one itself.
 func TestAnImportThatOpenedOnlyOneShardIsCompleted(t *testing.T) {
 	t.Parallel()
 	from := startEtcd(t)
-	c, ours := startTarget(t, cluster.Options{Shards: 2})
 	fill(t, from.Client, 100)
+	c, ours := openOneShard(t, from, revision(t, from.Client))
+	from.importInto(t, c).awaitEnd(true, opened)
+	requireSameRange(t, from.Client, ours, "", clientv3.WithSerializable())
+}
+
+// LD2
+func TestNoFurtherShardOpensAfterAWriteToAQuietShardOfTheSource(t *testing.T) {
+	t.Parallel()
+	from := startBlindlog(t, 2)
+	for range 10 {
+		put(t, from.Client, "counter", "")
+	}
+	busiest, quiet := get(t, from.Client, "counter").Header, 0
+	for get(t, from.Client, partition(quiet)).Header.ClusterId == busiest.ClusterId {
+		quiet++
+	}
+	put(t, from.Client, partition(quiet), "none")
+	c, _ := openOneShard(t, from, busiest.Revision)
+	put(t, from.Client, partition(quiet), "penicillin")
+	for range 2 {
+		from.importInto(t, c, "--yes").awaitEnd(false, "has taken writes since")
+	}
+}
+
+// No signal can be timed between two shards' last steps, so the test takes the first one itself.
+func openOneShard(t *testing.T, from source, revision int64) (*cluster.Cluster, *clientv3.Client) {
+	c, ours := startTarget(t, cluster.Options{Shards: 2})
 	run := from.importInto(t, c, "--follow")
 	run.awaitText(ready)
 	run.end(syscall.SIGKILL)
 
-	const state, runOfState, runOfRequest, finish = 4, 3, 2, 9 // as in load.proto
+	const state, runOfState, shard, runOfRequest, advance, finish = 4, 3, 1, 2, 6, 9 // as in load.proto
 	found, _ := protowire.ConsumeBytes(field(loadStep(t, ours, nil), state))
-	step := append(protowire.AppendTag(nil, runOfRequest, protowire.VarintType), field(found, runOfState)...)
-	loadStep(t, ours, append(protowire.AppendTag(step, finish, protowire.VarintType), 1))
-
-	from.importInto(t, c).awaitEnd(true, opened)
-	requireSameRange(t, from.Client, ours, "", clientv3.WithSerializable())
+	for _, it := range [][3]uint64{{0, advance, uint64(revision)}, {1, advance, uint64(revision)}, {0, finish, 1}} {
+		step := append(protowire.AppendTag(nil, runOfRequest, protowire.VarintType), field(found, runOfState)...)
+		step = protowire.AppendVarint(protowire.AppendTag(step, shard, protowire.VarintType), it[0])
+		loadStep(t, ours, protowire.AppendVarint(protowire.AppendTag(step, protowire.Number(it[1]), protowire.VarintType), it[2]))
+	}
+	return c, ours
 }
 
 func loadStep(t *testing.T, client *clientv3.Client, encoded []byte) []byte {

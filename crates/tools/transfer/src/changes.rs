@@ -5,21 +5,21 @@
 //! of watches that start 1,000 revisions apart.
 
 use std::collections::VecDeque;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use etcd_proto::watch_client::WatchClient;
 use etcd_proto::watch_request::RequestUnion;
 use etcd_proto::{WatchCreateRequest, WatchRequest, WatchResponse};
 use futures_util::future::{ready, try_join_all};
-use futures_util::{StreamExt, stream};
+use futures_util::{Stream, StreamExt, stream};
 use records::Rejection;
 use tokio::time::timeout;
 use tonic::{Status, Streaming};
 
-use crate::rows::read_ahead;
+use crate::rows::{batches_ahead, read_ahead};
 use crate::source::ZERO;
-use crate::{KeyValue, Rows, Source, bytes_of};
+use crate::{KeyValue, Landmark, Rows, Source, bytes_of};
 
 const SPAN_REVISIONS: i64 = 1000;
 const SPAN_BYTES_MAX: usize = 128 << 20;
@@ -31,6 +31,17 @@ const STRETCH_BYTES: usize = 20 << 20;
 const STRETCHES_AT_ONCE: usize = 6;
 /// A watch that has been silent for so long is made again, in case its member has stalled.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
+/// No source is put back and serves again in less. Watches that were opened closer together saw one history.
+const OUTAGE_MIN: Duration = Duration::from_millis(200);
+
+/// Whole revisions, from one response.
+pub(crate) struct Batch {
+    pub changes: Vec<KeyValue>,
+    watch_opened: Opened,
+}
+
+/// When it was asked for, and when the answer was seen.
+type Opened = (Instant, Instant);
 
 struct Watch<'a> {
     source: &'a Source,
@@ -38,49 +49,56 @@ struct Watch<'a> {
     reached: i64,
     /// Where a blindlog is to end it. Such a watch may begin in the future, and needs no checks for etcd.
     last: Option<i64>,
-    responses: Option<Streaming<WatchResponse>>,
+    responses: Option<(Streaming<WatchResponse>, Opened)>,
     /// Whether its first events come from the source's history.
     began_behind: bool,
 }
 
 impl Source {
-    /// All changes after `revision`, in whole revisions and in order. It ends only by failing.
-    pub fn changes(&self, mut revision: i64) -> Rows {
-        let source = self.clone();
+    /// All changes after a revision, in whole revisions and in order. It ends only by failing, as it
+    /// does once the source has [another history](Self::check_history).
+    pub fn changes(&self, after: impl Into<Landmark>) -> Rows {
+        let (source, landmark) = (self.clone(), after.into());
+        let mut revision = landmark.revision();
         let batches = async_stream::try_stream! {
             let mut spans_max = 1;
             while let behind @ SPAN_REVISIONS.. = source.revision().await? - revision {
                 let starts = (revision..=revision + behind - SPAN_REVISIONS).step_by(SPAN_REVISIONS as usize);
                 // Revisions may be much larger than those of the last wave.
                 let bytes_max = SPAN_BYTES_MAX.min(2 * WAVE_BYTES / spans_max);
-                let wave = try_join_all(starts.take(spans_max).map(|it| source.span_after(it, bytes_max))).await?;
-                let span_bytes = wave.iter().map(bytes_of).max().unwrap_or(1);
+                let spans = starts.take(spans_max).map(|it| source.span(it, it + SPAN_REVISIONS, bytes_max));
+                let wave = try_join_all(spans).await?;
+                let bytes = |span: &Vec<Batch>| bytes_of(span.iter().flat_map(|it| &it.changes));
+                let span_bytes = wave.iter().map(bytes).max().unwrap_or(1);
                 spans_max = match span_bytes {
                     SPAN_BYTES_MAX.. => 1,
                     _ => WAVE_SPANS_MAX.min(WAVE_BYTES / span_bytes),
                 };
                 for span in wave {
                     // The one before it was cut short.
-                    if span[0].mod_revision != revision + 1 {
+                    if span[0].changes[0].mod_revision != revision + 1 {
                         break;
                     }
-                    revision = span[span.len() - 1].mod_revision;
+                    let last = &span[span.len() - 1].changes;
+                    revision = last[last.len() - 1].mod_revision;
                     yield span;
                 }
             }
             let mut watch = Watch::after(&source, revision);
             loop {
-                yield watch.next().await?;
+                let batch = watch.next().await?;
+                yield vec![batch];
             }
         };
-        read_ahead(Box::pin(batches), READ_AHEAD_BYTES)
+        read_ahead(self.continuing(landmark, batches), READ_AHEAD_BYTES)
     }
 
     /// Like [`Self::changes`], for [one shard](Self::of_shard). One watch gets 12 MiB for each round
     /// trip to the acceptors, so the next stretches of revisions have their own, even before they exist.
-    pub fn changes_in_stretches(&self, revision: i64) -> Rows {
-        let source = self.clone();
-        let mut stretches = (revision..).step_by(STRETCH_REVISIONS as usize).map(move |after| {
+    pub fn changes_in_stretches(&self, after: impl Into<Landmark>) -> Rows {
+        let (source, landmark) = (self.clone(), after.into());
+        let starts = (landmark.revision()..).step_by(STRETCH_REVISIONS as usize);
+        let mut stretches = starts.map(move |after| {
             let (source, last) = (source.clone(), after + STRETCH_REVISIONS);
             let changes = async_stream::try_stream! {
                 let mut watch = Watch { last: Some(last), ..Watch::after(&source, after) };
@@ -88,26 +106,59 @@ impl Source {
                     yield watch.next().await?;
                 }
             };
-            read_ahead(Box::pin(changes), STRETCH_BYTES)
+            batches_ahead(Box::pin(changes), STRETCH_BYTES)
         });
         let mut begun = VecDeque::from_iter(stretches.by_ref().take(STRETCHES_AT_ONCE - 1));
         let in_turn = stretches.flat_map(move |next| {
             begun.push_back(next);
             begun.pop_front()
         });
-        stream::iter(in_turn).flatten().boxed()
+        self.continuing(landmark, stream::iter(in_turn).flatten())
     }
 
-    /// At least one revision, and no more than [`SPAN_REVISIONS`].
-    async fn span_after(&self, revision: i64, bytes_max: usize) -> Result<Vec<KeyValue>> {
-        let (mut watch, last) = (Watch::after(self, revision), revision + SPAN_REVISIONS);
+    /// Checks the history before the first batch, and wherever an outage may lie between two.
+    fn continuing(
+        &self,
+        mut landmark: Landmark,
+        batches: impl Stream<Item = Result<Vec<Batch>>> + Send + 'static,
+    ) -> Rows {
+        let (source, mut before) = (self.clone(), None::<Opened>);
+        Box::pin(async_stream::try_stream! {
+            for await batches in batches {
+                let mut changes = Vec::new();
+                for batch in batches? {
+                    let (asked, answered) = batch.watch_opened;
+                    let is_apart = |it: Opened| {
+                        it != (asked, answered) && answered.max(it.1) - asked.min(it.0) > OUTAGE_MIN
+                    };
+                    if before.replace(batch.watch_opened).is_none_or(is_apart) {
+                        source.check_history(&landmark).await?;
+                    }
+                    landmark.pass(&batch.changes);
+                    changes.extend(batch.changes);
+                }
+                yield changes;
+            }
+        })
+    }
+
+    /// The changes after one revision and up to another. It ends early once it has `bytes_max`.
+    pub(crate) async fn span(&self, after: i64, last: i64, bytes_max: usize) -> Result<Vec<Batch>> {
+        let mut watch = Watch { last: self.shard.and(Some(last)), ..Watch::after(self, after) };
         let (mut span, mut bytes) = (Vec::new(), 0);
         while watch.reached < last && bytes < bytes_max {
-            let changes = watch.next().await?;
-            bytes += bytes_of(&changes);
-            span.extend(changes.into_iter().filter(|it| it.mod_revision <= last));
+            let mut batch = watch.next().await?;
+            bytes += bytes_of(&batch.changes);
+            batch.changes.retain(|it| it.mod_revision <= last);
+            span.push(batch);
         }
         Ok(span)
+    }
+}
+
+impl AsRef<[KeyValue]> for Batch {
+    fn as_ref(&self) -> &[KeyValue] {
+        &self.changes
     }
 }
 
@@ -116,15 +167,15 @@ impl<'a> Watch<'a> {
         Self { source, reached, last: None, responses: None, began_behind: false }
     }
 
-    async fn next(&mut self) -> Result<Vec<KeyValue>> {
-        let events = loop {
-            let Some(responses) = &mut self.responses else {
+    async fn next(&mut self) -> Result<Batch> {
+        let (events, watch_opened) = loop {
+            let Some((responses, opened)) = &mut self.responses else {
                 self.open().await?;
                 continue;
             };
             match timeout(SILENCE_MAX, receive(responses)).await {
                 Ok(Ok(response)) if response.events.is_empty() => {}
-                Ok(Ok(response)) => break response.events,
+                Ok(Ok(response)) => break (response.events, *opened),
                 Ok(Err(status)) if status.code() == tonic::Code::FailedPrecondition => {
                     anyhow::bail!("{}", status.message())
                 }
@@ -146,7 +197,7 @@ impl<'a> Watch<'a> {
             ensure!(found == due, "the source sent revision {found} where {due} was due");
             self.reached = due;
         }
-        Ok(changes)
+        Ok(Batch { changes, watch_opened })
     }
 
     async fn open(&mut self) -> Result<()> {
@@ -171,9 +222,10 @@ impl<'a> Watch<'a> {
                 Ok((receive(&mut responses).await?, responses))
             }
         };
+        let asked = Instant::now();
         let (created, responses) = source.endpoints.call(open).await?;
         self.began_behind = created.header.is_none_or(|it| it.revision >= start_revision);
-        self.responses = Some(responses);
+        self.responses = Some((responses, (asked, Instant::now())));
         Ok(())
     }
 }

@@ -77,13 +77,24 @@ impl Endpoints {
         let members = addresses.map(|it| Member::new(it, tls.clone()));
         let members = members.collect::<Result<Vec<_>>>()?;
         ensure!(!members.is_empty(), "no endpoint was given");
-        Ok(Self { members, turn: AtomicUsize::new(0), has_answered: AtomicBool::new(false) })
+        Ok(Self::of(members))
     }
 
     /// Its keepers, as the cluster's administrator.
     pub fn of_shard(cluster: &Cluster, shard: &Shard) -> Result<Self> {
         let keepers = shard.keepers.iter().filter_map(|name| cluster.node(name)?.client.as_ref());
         Self::new(&Vec::from_iter(keepers), Some(&Tls::of(cluster)))
+    }
+
+    /// Each member by itself.
+    pub fn each(&self) -> impl Iterator<Item = Self> {
+        self.members
+            .iter()
+            .map(|it| Self::of(vec![Member::at(it.address.clone(), it.endpoint.clone())]))
+    }
+
+    fn of(members: Vec<Member>) -> Self {
+        Self { members, turn: AtomicUsize::new(0), has_answered: AtomicBool::new(false) }
     }
 
     /// Spreads each member's calls over so many connections.
@@ -165,9 +176,13 @@ impl Member {
                 .tls_config(tls.domain_name(host))
                 .context("cannot use the certificates")?;
         }
+        Ok(Self::at(address, endpoint))
+    }
+
+    fn at(address: String, endpoint: Endpoint) -> Self {
         let avoided_until = Mutex::new(Instant::now());
         let channels = vec![endpoint.connect_lazy()];
-        Ok(Self { address, endpoint, channels, turn: AtomicUsize::new(0), avoided_until })
+        Self { address, endpoint, channels, turn: AtomicUsize::new(0), avoided_until }
     }
 
     fn channel(&self) -> Channel {

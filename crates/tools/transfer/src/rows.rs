@@ -23,13 +23,21 @@ pub fn one_by_one(rows: Rows) -> BoxStream<'static, Result<KeyValue>> {
 }
 
 /// Reads on while the caller is busy, until `bytes_max` wait, and gives all that waits as one batch.
-pub fn read_ahead(mut rows: Rows, bytes_max: usize) -> Rows {
+pub fn read_ahead(rows: Rows, bytes_max: usize) -> Rows {
+    batches_ahead(rows, bytes_max).map_ok(|all| all.into_iter().flatten().collect()).boxed()
+}
+
+/// Like [`read_ahead`], but the batches stay apart.
+pub(crate) fn batches_ahead<B: AsRef<[KeyValue]> + Send + 'static>(
+    mut rows: BoxStream<'static, Result<B>>,
+    bytes_max: usize,
+) -> BoxStream<'static, Result<Vec<B>>> {
     let (room, (sender, mut receiver)) =
         (Arc::new(Semaphore::new(bytes_max)), mpsc::unbounded_channel());
     let mut reader = JoinSet::new();
     reader.spawn(async move {
         while let Some(batch) = rows.try_next().await? {
-            let bytes = bytes_of(&batch).min(bytes_max) as u32;
+            let bytes = bytes_of(batch.as_ref()).min(bytes_max) as u32;
             _ = sender.send((batch, room.clone().acquire_many_owned(bytes).await?));
         }
         anyhow::Ok(())
@@ -37,8 +45,8 @@ pub fn read_ahead(mut rows: Rows, bytes_max: usize) -> Rows {
     Box::pin(async_stream::try_stream! {
         let mut waiting = Vec::new();
         while receiver.recv_many(&mut waiting, usize::MAX).await > 0 {
-            let batch = Vec::from_iter(waiting.drain(..).flat_map(|(batch, _room)| batch));
-            yield batch;
+            let batches = Vec::from_iter(waiting.drain(..).map(|(batch, _room)| batch));
+            yield batches;
         }
         reader.join_next().await.expect("it was spawned")??;
     })

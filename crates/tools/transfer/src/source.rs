@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use config::{Cluster, Shard};
 use etcd_proto::kv_client::KvClient;
 use etcd_proto::{RangeRequest, RangeResponse, ResponseHeader};
-use futures_util::future::{ready, try_join_all};
+use futures_util::future::{ready, select_ok, try_join_all};
 use futures_util::{StreamExt, TryStreamExt};
 use paxos::ShardId;
 use records::Rejection;
@@ -37,6 +37,8 @@ pub struct Source {
     pub(crate) shard: Option<ShardId>,
     /// Of the records that are fetched, or zero.
     min_mod_revision: i64,
+    /// The `cluster_id` of each shard, if the endpoints are not sure to be of one cluster.
+    ids: Option<Arc<[u64]>>,
 }
 
 /// Whether it failed because a revision that it needed has been compacted, or lies within a large
@@ -48,24 +50,27 @@ pub fn is_compacted(error: &anyhow::Error) -> bool {
 }
 
 impl Source {
-    pub fn connect(endpoints: &[String], tls: Option<&Tls>) -> Result<Self> {
-        Ok(Self {
-            endpoints: Arc::new(Endpoints::new(endpoints, tls)?),
-            shard: None,
-            min_mod_revision: 0,
-        })
+    /// The first endpoint to answer says which cluster it is. A read that another cluster answers fails.
+    pub async fn connect(endpoints: &[String], tls: Option<&Tls>) -> Result<Self> {
+        let endpoints = Endpoints::new(endpoints, tls)?;
+        let ask = |alone| Box::pin(async { Self::at(alone).shard_revisions().await });
+        let (shards, _) = select_ok(endpoints.each().map(ask)).await?;
+        Ok(Self { ids: Some(shards.into_keys().collect()), ..Self::at(endpoints) })
+    }
+
+    fn at(endpoints: Endpoints) -> Self {
+        Self { endpoints: Arc::new(endpoints), shard: None, min_mod_revision: 0, ids: None }
     }
 
     /// As its administrator.
     pub fn of_cluster(cluster: &Cluster) -> Result<Self> {
         let addresses = Vec::from_iter(cluster.keepers().filter_map(|it| it.client.clone()));
-        Self::connect(&addresses, Some(&Tls::of(cluster)))
+        Endpoints::new(&addresses, Some(&Tls::of(cluster))).map(Self::at)
     }
 
     /// One shard's keys and revisions, read from its own keepers.
     pub fn of_shard(cluster: &Cluster, shard: &Shard) -> Result<Self> {
-        let endpoints = Arc::new(Endpoints::of_shard(cluster, shard)?);
-        Ok(Self { endpoints, shard: Some(shard.id), min_mod_revision: 0 })
+        Ok(Self { shard: Some(shard.id), ..Self::at(Endpoints::of_shard(cluster, shard)?) })
     }
 
     pub fn of_each_shard(cluster: &Cluster) -> Result<Vec<Self>> {
@@ -193,7 +198,16 @@ impl Source {
             let mut client = KvClient::new(channel).max_decoding_message_size(usize::MAX);
             async move { client.range(request).await }
         };
-        Ok(self.endpoints.call(call).await?.into_inner())
+        let response = self.endpoints.call(call).await?.into_inner();
+        if let Some((ids, header)) = self.ids.as_ref().zip(response.header.as_ref()) {
+            ensure!(
+                ids.contains(&header.cluster_id),
+                "the endpoints are of different clusters: {:016x} and {:016x}",
+                ids[0],
+                header.cluster_id
+            );
+        }
+        Ok(response)
     }
 
     pub(crate) fn shard_number(&self) -> u32 {

@@ -144,6 +144,11 @@ impl Target {
         Ok(records)
     }
 
+    /// All that one shard of an unfinished load holds at `revision`, in order.
+    pub fn records(&self, shard: ShardId, revision: i64) -> crate::Rows {
+        Load::new(self.clone(), 0).read(shard, Bytes::new(), revision, false)
+    }
+
     /// All shards begin before any ends, so that no cleared one stands beside one that looks whole.
     pub(crate) async fn clear(&self, shards: &[ShardId], run: u64) -> Result<()> {
         let step = |&shard| self.take(shard, run, Some(Step::Clear(true)));

@@ -9,6 +9,9 @@ use transfer::{KeyValue, Load, one_by_one};
 use super::Import;
 use super::progress::Progress;
 
+pub const STAYS_CLOSED: &str =
+    "The new cluster stays closed. Empty it with --abandon, and import again";
+
 const RUN_KEYS_MAX: usize = 4096;
 const BATCHES_AT_ONCE: usize = 12;
 
@@ -100,8 +103,7 @@ impl Import {
             };
             ensure!(
                 alike == theirs.len().max(ours.len()),
-                "the records differ: where the source has {}, the new cluster has {}. It stays \
-                 closed. Empty it with --abandon, and import again",
+                "the records differ: where the source has {}, the new cluster has {}. {STAYS_CLOSED}",
                 describe(&theirs),
                 describe(&ours)
             );

@@ -5,6 +5,7 @@
 
 mod copy;
 mod one_log;
+mod opening;
 mod progress;
 mod shards;
 mod switch_over;
@@ -73,49 +74,37 @@ pub async fn run(args: Args) -> Result<()> {
         return Ok(());
     }
     let tls = args.cacert.map(|authority| Tls { authority, identity: args.cert.zip(args.key) });
-    let source = Source::connect(&args.endpoints, tls.as_ref())?;
+    let source =
+        Source::connect(&args.endpoints, tls.as_ref()).await.context("cannot read the source")?;
     let at_first = source.shard_revisions().await.context("cannot read the source")?;
     let id = *at_first.keys().next().expect("a source has a shard");
     ensure!(
-        id != cluster.id.0,
+        !at_first.contains_key(&cluster.id.0),
         "--endpoints must name the source, and these are the new cluster's"
     );
     let flag = if args.drop_leases { " with --drop-leases" } else { "" };
     let origin = format!("import from cluster {id:016x}{flag}");
     let import = Import { source, target, origin, drops_leases: args.drop_leases };
 
-    if import.target.finish_opening(&import.origin).await? {
-        let copied = import.target.states().await?[0].revision;
+    let copied = match import.finish_opening(&cluster).await? {
+        Some(copied) => copied,
+        None => {
+            let has_shards = at_first.len() > 1;
+            import
+                .fill_and_open(has_shards, SwitchOver::new(args.yes, args.follow, at_first))
+                .await?
+        }
+    };
+    // An operator may well stop the source at once.
+    if let Ok(Ok(now)) =
+        tokio::time::timeout(switch_over::QUIET, import.source.shard_revisions()).await
+    {
         ensure!(
-            at_first.values().all(|&revision| revision <= copied),
-            "the new cluster is open at revision {copied}, where an earlier run began to open it, \
-             but the source has taken writes since, which it lacks"
+            now == copied,
+            "the new cluster is open, but the source took a write just as it opened, which it \
+             lacks. It has the revisions up to {:?}",
+            Vec::from_iter(copied.values())
         );
-    } else {
-        let has_shards = at_first.len() > 1;
-        let switch_over = SwitchOver::new(args.yes, args.follow, at_first);
-        let filled = match has_shards {
-            true => import.of_shards(switch_over).await,
-            false => import.of_one_log(switch_over).await,
-        };
-        let (load, copied) = filled?;
-        if !import.drops_leases {
-            let leases = import.source.leases().await;
-            load.grant(leases.context("cannot list the source's leases; see --drop-leases")?)
-                .await?;
-        }
-        load.finish().await?;
-        // An operator may well stop the source at once.
-        if let Ok(Ok(now)) =
-            tokio::time::timeout(switch_over::QUIET, import.source.shard_revisions()).await
-        {
-            ensure!(
-                now == copied,
-                "the new cluster is open, but the source took a write just as it opened, which it \
-                 lacks. It has the revisions up to {:?}",
-                Vec::from_iter(copied.values())
-            );
-        }
     }
     until_status_agrees(&args.config).await?;
     let states = import.target.states().await?;

@@ -8,29 +8,27 @@ use bytes::Bytes;
 use futures_util::TryStreamExt;
 use futures_util::future::try_join_all;
 use tokio::sync::watch;
-use transfer::{Load, Phase, is_compacted};
+use transfer::{KeyValue, Landmark, Load, OtherHistory, Phase, is_compacted};
 
 use super::Import;
 use super::progress::Progress;
-use super::switch_over::{Revisions, SwitchOver};
+use super::switch_over::{Revisions, SwitchOver, WRITTEN_MEANWHILE};
 use crate::output::say;
 
 /// Each attempt leaves out so many sixteenths of the source's history, if its compaction overtook
 /// the attempt before. That gives the copy more time.
 const SIXTEENTHS_LEFT_OUT: [i64; 8] = [0, 0, 1, 4, 8, 16, 16, 16];
-/// If an earlier run checked all records, the first records and the last revisions show whether this
-/// is still the same source.
-const REVISIONS_CHECKED_AGAIN: i64 = 100;
+/// Before the operator is asked, if an earlier run checked all. The switch-over checks all in any case.
 const RECORDS_CHECKED_AGAIN: usize = 1000;
 
 impl Import {
     /// Returns once the target has all that the source has, and may open.
     pub(super) async fn of_one_log(
         &self,
-        mut switch_over: SwitchOver,
+        switch_over: &mut SwitchOver,
     ) -> Result<(Load, Revisions)> {
         for sixteenths in SIXTEENTHS_LEFT_OUT {
-            match self.attempt(sixteenths, &mut switch_over).await {
+            match self.attempt(sixteenths, switch_over).await {
                 Err(error) if is_compacted(&error) => {
                     say("The source has compacted revisions that were still to be copied.")
                 }
@@ -49,31 +47,31 @@ impl Import {
         switch_over: &mut SwitchOver,
     ) -> Result<(Load, Revisions)> {
         let (load, revision) = self.prepare(sixteenths).await?;
-        let is_checked = self.target.states().await?.iter().all(|it| it.is_checked)
-            && self.ends_alike(revision).await?;
+        let landmark = self.landmark_at(revision).await?;
         let reached = watch::Sender::new(revision);
         let until_reached =
             async |revision| reached.subscribe().wait_for(|&it| it >= revision).await.map(drop);
         let conclude = async {
             until_reached(self.source.revision().await?).await?;
-            self.check(&load, &reached, is_checked).await?;
+            if switch_over.will_ask(&self.source.shard_revisions().await?) {
+                self.check_ahead(&load, &reached).await?;
+            }
             loop {
                 let still = switch_over.until_due(&self.source).await?;
                 let last = *still.values().next().expect("a source has a shard");
                 until_reached(last).await?;
-                let ours = self.target.states().await?.iter().map(|it| it.records).sum::<i64>();
-                let theirs = self.source.count(last).await?;
+                say("Checking every record against the source, before the new cluster opens.");
+                let checked = self.check_records(last, &mut Bytes::new(), usize::MAX).await;
+                let reached = *reached.borrow();
                 if self.source.revision().await? == last {
-                    ensure!(
-                        ours == theirs,
-                        "the source has {theirs} records, and the new cluster {ours}"
-                    );
-                    return Ok(still);
+                    ensure!(reached == last, OtherHistory(reached));
+                    return checked.map(|()| still);
                 }
+                say(WRITTEN_MEANWHILE);
             }
         };
         let copied = tokio::select! {
-            Err(error) = self.follow(&load, &reached) => return Err(error),
+            Err(error) = self.follow(&load, landmark, &reached) => return Err(error),
             copied = conclude => copied?,
         };
         // No watch tells of a Compact. Every history begins at revision 1 without one.
@@ -115,8 +113,13 @@ impl Import {
         Ok((load, base))
     }
 
-    async fn follow(&self, load: &Load, reached: &watch::Sender<i64>) -> Result<Infallible> {
-        let (first, goal) = (*reached.borrow(), self.source.revision().await?);
+    async fn follow(
+        &self,
+        load: &Load,
+        first: Landmark,
+        reached: &watch::Sender<i64>,
+    ) -> Result<Infallible> {
+        let goal = self.source.revision().await?;
         say(format!("Following the source's changes. It is at revision {goal}."));
         let (mut changes, mut progress) =
             (self.source.changes(first), Progress::new("changes copied"));
@@ -134,40 +137,32 @@ impl Import {
         }
     }
 
-    /// Whether the target shows the source's last changes up to `revision`. A source that was put back
-    /// from a snapshot has made others under the same numbers.
-    async fn ends_alike(&self, revision: i64) -> Result<bool> {
-        let mut reached =
-            self.source.oldest_revision().await?.max(revision - REVISIONS_CHECKED_AGAIN);
-        let (mut changes, mut by_key) = (self.source.changes(reached), BTreeMap::new());
-        while reached < revision {
-            let mut batch = changes.try_next().await?.context("the source's changes ended")?;
-            reached = batch[batch.len() - 1].mod_revision;
-            batch.retain(|it| it.mod_revision <= revision);
-            by_key.extend(batch.into_iter().map(|it| (it.key.clone(), it)));
-        }
-        let mut puts = Vec::from_iter(by_key.into_values().filter(|it| it.version > 0));
-        puts.sort_by_key(|it| it.mod_revision);
-        let puts = puts.into_iter().rev().take(RECORDS_CHECKED_AGAIN);
-        let alike = try_join_all(puts.map(async |theirs| {
-            let ours = self.target.read_range(
-                theirs.key.clone(),
-                [&theirs.key, &[0][..]].concat().into(),
-                revision,
-            );
-            ours.await.map(|ours| ours.first().is_some_and(|ours| self.is_same(&theirs, ours)))
-        }))
-        .await?;
-        Ok(!alike.is_empty() && !alike.contains(&false))
+    /// The source's landmark at `revision`, once the target is seen to have those changes.
+    async fn landmark_at(&self, revision: i64) -> Result<Landmark> {
+        let changes = self.source.last_changes(revision).await?;
+        let last = &changes[changes.len().saturating_sub(RECORDS_CHECKED_AGAIN)..];
+        let by_key = BTreeMap::from_iter(last.iter().map(|it| (&it.key, it)));
+        let check = async |theirs: KeyValue| {
+            let end = [&theirs.key, &[0][..]].concat().into();
+            let is_same =
+                match self.target.read_range(theirs.key.clone(), end, revision).await?.pop() {
+                    Some(ours) => self.is_same(&theirs, &ours),
+                    None => theirs.version == 0,
+                };
+            ensure!(is_same, OtherHistory(theirs.mod_revision));
+            Ok(())
+        };
+        try_join_all(by_key.into_values().filter(|it| !it.key.is_empty()).cloned().map(check))
+            .await?;
+        let mut landmark = Landmark::from(revision);
+        landmark.pass(&changes);
+        Ok(landmark)
     }
 
-    /// It runs beside [`Self::follow`], and moves on to a later revision if either side compacts.
-    async fn check(
-        &self,
-        load: &Load,
-        reached: &watch::Sender<i64>,
-        is_checked: bool,
-    ) -> Result<()> {
+    /// Finds a difference before the operator stops any client. It runs beside [`Self::follow`], and
+    /// moves on to a later revision if either side compacts.
+    async fn check_ahead(&self, load: &Load, reached: &watch::Sender<i64>) -> Result<()> {
+        let is_checked = self.target.states().await?.iter().all(|it| it.is_checked);
         let (records_max, which) = match is_checked {
             true => (
                 RECORDS_CHECKED_AGAIN,

@@ -9,12 +9,15 @@ use bytes::Bytes;
 use transfer::{Load, Phase};
 
 use super::Import;
-use super::switch_over::{Revisions, SwitchOver};
+use super::switch_over::{Revisions, SwitchOver, WRITTEN_MEANWHILE};
 use crate::output::say;
 
 impl Import {
     /// Returns once the target has all that the source has, and may open.
-    pub(super) async fn of_shards(&self, mut switch_over: SwitchOver) -> Result<(Load, Revisions)> {
+    pub(super) async fn of_shards(
+        &self,
+        switch_over: &mut SwitchOver,
+    ) -> Result<(Load, Revisions)> {
         let load = self.target.begin(&self.origin).await?;
         if self.target.states().await?.iter().any(|it| it.phase() != Phase::Records) {
             say("What was copied can no longer be brought up to date. Removing it.");
@@ -35,7 +38,7 @@ impl Import {
                 load.advance_all(still.values().copied().fold(1, i64::max)).await?;
                 return Ok((load, still));
             }
-            say("The source was written to meanwhile, so the new cluster stays closed.");
+            say(WRITTEN_MEANWHILE);
         }
     }
 }

@@ -13,6 +13,9 @@ use crate::output::say;
 /// The source must have had no write for so long.
 pub const QUIET: Duration = Duration::from_secs(3);
 
+pub const WRITTEN_MEANWHILE: &str =
+    "The source was written to meanwhile, so the new cluster stays closed.";
+
 /// Of each of the source's shards.
 pub type Revisions = BTreeMap<u64, i64>;
 
@@ -28,6 +31,11 @@ impl SwitchOver {
     pub fn new(is_allowed: bool, must_ask: bool, at_first: Revisions) -> Self {
         let stopped_at = Some(at_first).filter(|_| !must_ask && !stdin().is_terminal());
         Self { is_allowed, stopped_at, answer: None }
+    }
+
+    /// Whether it is sure to ask the operator, given where the source stands `now`.
+    pub fn will_ask(&self, now: &Revisions) -> bool {
+        !self.is_allowed && self.stopped_at.as_ref() != Some(now)
     }
 
     /// Returns the revisions at which the source stands still.

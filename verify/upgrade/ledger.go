@@ -45,6 +45,8 @@ type Ledger struct {
 	// The puts and deletes since then, without Created and Version. One that got no answer has no
 	// Revision either, and may or may not have been saved.
 	Written []Change
+	// Only a fixture that uses them has these.
+	Features *Features `json:",omitempty"`
 }
 
 func digest(value []byte) string { return fmt.Sprintf("%d:%.8x", len(value), sha256.Sum256(value)) }

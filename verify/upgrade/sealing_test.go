@@ -15,7 +15,7 @@ import (
 // A keeper of format v8 has all its files in the clear. Nobody has to ask for their end, and `status` tells of it.
 func TestOldFilesAreEncryptedUnasked(t *testing.T) {
 	marks := []string{"/once/", " at 0          "}
-	eachFixture(t, func(c *trial) {
+	eachFixtureOf(t, []string{"a8e91248"}, func(c *trial) {
 		oldFiles := func() []string {
 			files, err := filepath.Glob(filepath.Join(c.Data("keeper-*"), "shard-*", "log", "*.v2.*"))
 			c.must(err)

@@ -18,8 +18,8 @@ import (
 	"blindlog/verify/cluster"
 )
 
-// The commits whose fixtures are in testdata/. a8e91248 wrote data format v8.
-var releases = []string{"a8e91248"}
+// The commits whose fixtures are in testdata/. They wrote data formats v8 and v9.
+var releases = []string{"a8e91248", "695f1ae6"}
 
 var host *Host
 
@@ -43,6 +43,7 @@ func TestOldFoldersOpen(t *testing.T) {
 		c.serve(Nodes...)
 		c.check(Keepers...)
 		c.must(c.Administer("redeal"))
+		c.upgrade()
 		c.write()
 		c.End(syscall.SIGTERM, Nodes...)
 		c.serve(Nodes...)
@@ -170,7 +171,9 @@ type trial struct {
 	seed   uint64
 }
 
-func eachFixture(t *testing.T, test func(*trial)) {
+func eachFixture(t *testing.T, test func(*trial)) { eachFixtureOf(t, releases, test) }
+
+func eachFixtureOf(t *testing.T, releases []string, test func(*trial)) {
 	t.Parallel()
 	for _, release := range releases {
 		archives, _ := filepath.Glob("testdata/" + release + "/*.tar.xz")
@@ -189,6 +192,11 @@ func unpack(t *testing.T, archive string) *trial {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return adopt(t, site, ledger)
+}
+
+// adopt ends the site with the test.
+func adopt(t *testing.T, site *Site, ledger *Ledger) *trial {
 	t.Cleanup(func() {
 		site.End(syscall.SIGKILL, Nodes...)
 		if t.Failed() {
@@ -215,6 +223,12 @@ func (c *trial) serve(nodes ...string) {
 func (c *trial) check(keepers ...string) {
 	c.Helper()
 	c.must(c.ledger.Check(c.Site, keepers...))
+}
+
+func (c *trial) upgrade() {
+	c.Helper()
+	c.must(c.Administer("upgrade"))
+	c.serve()
 }
 
 // write overwrites and deletes old records, and adds some.

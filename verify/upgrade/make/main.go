@@ -7,7 +7,6 @@ package main
 import (
 	"context"
 	"flag"
-	"fmt"
 	"log"
 	"os"
 	"path/filepath"
@@ -21,20 +20,6 @@ import (
 
 	"blindlog/verify/upgrade"
 )
-
-const description = `%s
-ports = { client = 7001, peer = 7002, monitor = 7003 }
-site = [
-    { name = "site-a", keepers = ["127.0.8.1", "127.0.8.2"], acceptors = ["127.0.8.11"] },
-    { name = "site-b", keepers = ["127.0.8.3"], acceptors = ["127.0.8.12"] },
-]
-provider = [
-    { name = "provider-a", acceptors = ["127.0.8.13", "127.0.8.14"] },
-    { name = "provider-b", acceptors = ["127.0.8.15", "127.0.8.16"] },
-    { name = "provider-c", acceptors = ["127.0.8.17"] },
-]
-client = [{ name = "clinic", read = ["p/0/"] }, { name = "revoked", read = [""] }]
-`
 
 // With these, a few hundred writes fill files, trim the log, compact values and save the index.
 const smallFiles = `segment_bytes = "32KiB"
@@ -76,13 +61,12 @@ var recipes = []recipe{
 		m.read()
 		m.flood(func() { m.End(syscall.SIGKILL, upgrade.Nodes...) })
 	}},
-	// Later releases refuse these in a new file.
-	{name: "odd-settings", tuning: "index_cache_bytes = \"64MiB\"\nhistory_age = \"6000m\"\n", end: func(m *maker) {
-		m.edit(m.Config(), `read = \["p/0/"\]`, `read = ["p/0/", "p/*/"]`)
-		must(m.Administer("apply"))
-		m.read()
+	{name: "features", layout: "shards = 2\nspread = [\"p/\"]", tuning: smallFiles, churn: 400, end: func(m *maker) {
+		m.useFeatures()
 		m.End(syscall.SIGTERM, upgrade.Nodes...)
 	}},
+	// It needs a program whose large deletes begin at fewer keys: see the README.
+	{name: "large-delete", end: (*maker).killInALargeDelete},
 	{name: "mid-pass", tuning: smallFiles + "redeal_bytes_per_second = \"16KiB\"\n", siteKey: true, churn: 400, end: func(m *maker) {
 		m.read()
 		m.beginPass()
@@ -133,15 +117,9 @@ func (m *maker) make(r recipe, archive string) {
 }
 
 func (m *maker) install(r recipe) {
-	must(os.WriteFile(m.Dir+"/description.toml", fmt.Appendf(nil, description, r.layout), 0o644))
-	arguments := []string{"init", m.Dir + "/description.toml", "--dir", m.Admin()}
-	if r.siteKey {
-		arguments = append(arguments, "--site-key")
-	}
-	checked(m.Run(arguments...))
+	must(m.Init(r.layout, r.siteKey))
 	for _, path := range append(checked(filepath.Glob(m.Admin()+"/bundles/*/cluster.toml")), m.Config()) {
 		m.edit(path, `(?m)^\[tuning\]\n`, "[tuning]\n"+r.tuning+shortHistory+"\n")
-		m.edit(path, `(?m)^monitor = "127.0.0.1:.*\n`, "") // the providers' machines would share it
 	}
 	must(m.HandOut(upgrade.Nodes...))
 	if r.ext4 {

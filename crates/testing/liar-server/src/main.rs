@@ -37,7 +37,7 @@ async fn main() -> Result<()> {
     let Args { config, node, plot } = Args::parse();
     let cluster = Cluster::load(&config)?;
     // A liar runs on any folder, but the honest program may follow it, and needs a stamp.
-    _ = stamp::claim(&cluster.data_dir(&node), &cluster, config::Role::Acceptor);
+    _ = stamp::claim(&cluster.data_dir(&node), &cluster, config::Role::Acceptor, cluster.protocol);
     let identity = Identity::load(&cluster, &node)?;
     // Asked by an operator, it says that all is well.
     let well = acceptor::Status { state: acceptor::State::Voting, ..Default::default() };

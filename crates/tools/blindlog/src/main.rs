@@ -85,9 +85,9 @@ enum Command {
 }
 
 fn version() -> &'static str {
-    let (release, earlier) = (env!("CARGO_PKG_VERSION"), stamp::EARLIER_FORMATS.join(", "));
+    let [earlier @ .., data] = stamp::FORMATS;
+    let (release, earlier) = (env!("CARGO_PKG_VERSION"), earlier.join(", "));
     let protocol = Vec::from_iter(config::PROTOCOLS.map(|it| it.to_string())).join(" or ");
-    let data = stamp::DATA_FORMAT;
     format!("{release} (data format {data}, also opens {earlier}; protocol {protocol})").leak()
 }
 

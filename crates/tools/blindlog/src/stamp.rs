@@ -1,7 +1,7 @@
 //! Each data folder has a stamp: an empty file whose name says how all else in it is to be read.
 //!
 //! ```text
-//! v9.acceptor.ssms.3-of-7.quorums-5-5.shards-1.public-key-3d40...7ebc.stamp
+//! v10.acceptor.ssms.3-of-7.quorums-5-5.shards-1.public-key-3d40...7ebc.stamp
 //! ```
 //!
 //! A node takes bytes that it cannot decode for damage, and replaces them. So it must learn that a
@@ -10,25 +10,29 @@
 //! its stamp is refused too.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use config::{Cluster, Role};
 
-/// Raised whenever anything that a node stores changes its format: segments, hard state and shares,
-/// a keeper's entries, batches and rows, or its index, by a new release of that library too.
-pub const DATA_FORMAT: &str = "v9";
-/// The formats that this release opens too, each file by its own version. v8 is a8e91248's.
-pub const EARLIER_FORMATS: [&str; 1] = ["v8"];
+/// Those that this release opens, oldest first. One is added whenever anything that a node stores
+/// changes: segments, hard state and shares, a keeper's entries, batches and rows, or its index, by
+/// a new release of that library too. v8 is a8e91248's, and v9 is 695f1ae6's.
+pub const FORMATS: [&str; 3] = ["v8", "v9", "v10"];
 const EXTENSION: &str = ".stamp";
 
-/// Checks the folder, and stamps it if it holds no data yet or has an earlier format. From then on
-/// the earlier release refuses it, so this must come before anything is written.
-pub fn claim(folder: &Path, cluster: &Cluster, role: Role) -> Result<()> {
+/// The format that a node writes while `protocol` is in force, and those before it.
+fn written_under(protocol: u32) -> (&'static str, &'static [&'static str]) {
+    let place = FORMATS.len() - if config::is_upgraded(protocol) { 1 } else { 2 };
+    (FORMATS[place], &FORMATS[..place])
+}
+
+/// Checks the folder, and stamps it if it holds no data yet or has a format from before `protocol`.
+/// This must come before anything is written.
+pub fn claim(folder: &Path, cluster: &Cluster, role: Role, protocol: u32) -> Result<()> {
     if check(folder, cluster, role)? {
-        return raise(folder, cluster, role)
-            .with_context(|| format!("cannot write to {}", folder.display()));
+        return raise(folder, cluster, role, protocol);
     }
     check_names(folder)?;
     if let Some(writer) = roles_by_files(folder, cluster).find(|&it| it != role) {
@@ -40,29 +44,34 @@ pub fn claim(folder: &Path, cluster: &Cluster, role: Role) -> Result<()> {
          stamp back, or move the folder away. Only if this release wrote it, for this cluster, is \
          the stamp an empty file called {}",
         folder.display(),
-        name(DATA_FORMAT, cluster, role)
+        name(written_under(protocol).0, cluster, role)
     );
-    create(folder, cluster, role)
+    create(folder, cluster, role, protocol)
 }
 
 /// Stamps a folder in which this process has written all that there is.
-pub fn create(folder: &Path, cluster: &Cluster, role: Role) -> Result<()> {
+pub fn create(folder: &Path, cluster: &Cluster, role: Role, protocol: u32) -> Result<()> {
     let stamp = || {
         folders::create(folder, folders::PRIVATE)?;
-        File::create(folder.join(name(DATA_FORMAT, cluster, role)))?;
+        File::create(folder.join(name(written_under(protocol).0, cluster, role)))?;
         folders::sync(folder)
     };
     stamp().with_context(|| format!("cannot write to {}", folder.display()))
 }
 
-fn raise(folder: &Path, cluster: &Cluster, role: Role) -> io::Result<()> {
+/// From then on, a release that lacks `protocol` refuses the folder. No format is ever lowered.
+pub fn raise(folder: &Path, cluster: &Cluster, role: Role, protocol: u32) -> Result<()> {
+    let (format, before) = written_under(protocol);
     let stamp = |format| folder.join(name(format, cluster, role));
-    for earlier in EARLIER_FORMATS.into_iter().filter(|it| stamp(it).exists()) {
-        fs::rename(stamp(earlier), stamp(DATA_FORMAT))?;
-        tracing::info!("the data folder goes from format {earlier} to {DATA_FORMAT}");
-    }
-    // Also without a rename: the last start may have been killed between the two.
-    folders::sync(folder)
+    let rename = || {
+        for earlier in before.iter().filter(|it| stamp(it).exists()) {
+            fs::rename(stamp(earlier), stamp(format))?;
+            tracing::info!("the data folder goes from format {earlier} to {format}");
+        }
+        // Also without a rename: the last start may have been killed between the two.
+        folders::sync(folder)
+    };
+    rename().with_context(|| format!("cannot write to {}", folder.display()))
 }
 
 fn name(format: &str, cluster: &Cluster, role: Role) -> String {
@@ -82,10 +91,10 @@ pub fn check(folder: &Path, cluster: &Cluster, role: Role) -> Result<bool> {
         let stamp = name.to_str().and_then(|name| name.strip_suffix(EXTENSION)?.split_once('.'));
         let Some((format, found)) = stamp else { continue };
         ensure!(
-            format == DATA_FORMAT || EARLIER_FORMATS.contains(&format),
-            "{shown} is in data format {format}, and this blindlog reads only {} and \
-             {DATA_FORMAT}. Nothing was changed; run the release that wrote it",
-            EARLIER_FORMATS.join(", ")
+            FORMATS.contains(&format),
+            "{shown} is in data format {format}, and this blindlog reads only {}. Nothing was \
+             changed; run the release that wrote it",
+            FORMATS.join(", ")
         );
         let (writer, found) = found.split_once('.').unwrap_or((found, ""));
         check_role(folder, writer, role)?;

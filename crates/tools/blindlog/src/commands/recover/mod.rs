@@ -165,6 +165,9 @@ fn recover(args: Args, complaints: &mut Complaints) -> Result<()> {
         ));
     }
     file::set(&mut file.document, "version", 0);
+    // The file may be from before an upgrade that the log has seen.
+    let protocol = *config::PROTOCOLS.end();
+    file::set(&mut file.document, "protocol", i64::from(protocol));
     net::pki::create(&cluster)?;
     file.create_keys(shard_key)?;
     let ends = mark_branches(&branches, &ends, &file.parse()?)?;
@@ -172,7 +175,7 @@ fn recover(args: Args, complaints: &mut Complaints) -> Result<()> {
     let keepers =
         BTreeSet::from_iter(cluster.shards().iter().map(|shard| shard.keepers[0].as_str()));
     for keeper in &keepers {
-        stamp::create(&cluster.data_dir(keeper), &file.parse()?, config::Role::Keeper)?;
+        stamp::create(&cluster.data_dir(keeper), &file.parse()?, config::Role::Keeper, protocol)?;
     }
     // Whatever it was made from, this is now the administrator's file.
     let text = file.document.to_string().replace(config::WITHOUT_RIGHTS, "");

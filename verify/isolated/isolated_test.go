@@ -12,8 +12,8 @@ import (
 )
 
 func TestOnlyAMarkedTestsOwnFailureIsExcused(t *testing.T) {
-	plain, marked := list.Test{Name: "TestA"}, list.Test{Name: "TestA", OpenBug: "X1"}
-	const pass, fail = "--- PASS: TestA (1s)\nPASS\n", "--- FAIL: TestA (1s)\nFAIL\n"
+	plain, marked := list.Test{Name: "TestA"}, list.Test{Name: "TestA", OpenBug: "X1", FailsWith: "was lost|came twice"}
+	const pass, fail = "--- PASS: TestA (1s)\nPASS\n", "    a_test.go:1: a put came twice\n--- FAIL: TestA (1s)\nFAIL\n"
 	for _, c := range []struct {
 		test      list.Test
 		output    string
@@ -26,6 +26,8 @@ func TestOnlyAMarkedTestsOwnFailureIsExcused(t *testing.T) {
 		{plain, "--- PASS: TestA (1s)\n    --- SKIP: TestA/b (0s)\nPASS\n", true, skipped},
 		{marked, fail, false, failedAsExpected},
 		{marked, "    main_test.go:1: " + trial.FinalChecksFailed + ": not linearizable\n" + fail, false, failed},
+		{marked, strings.Replace(fail, "a put came twice", "no free port", 1), false, failed},
+		{list.Test{Name: "TestA", OpenBug: "X1"}, fail, false, failed},
 		{marked, pass, true, passedThoughMarked},
 		{marked, "--- FAIL: TestA (1s)\npanic: index out of range\n", false, failed},
 		{marked, "panic: test timed out after 15m\n", false, failed},
@@ -36,14 +38,23 @@ func TestOnlyAMarkedTestsOwnFailureIsExcused(t *testing.T) {
 	}
 }
 
+func TestASkipFailsOnlyInCI(t *testing.T) {
+	for value, want := range map[string]bool{"": false, "true": true} {
+		t.Setenv("CI", value)
+		if skipped.fails() != want || !failed.fails() || failedAsExpected.fails() {
+			t.Errorf("with CI=%q", value)
+		}
+	}
+}
+
 func TestEveryTestRunsAndNoCoreIsShared(t *testing.T) {
-	var tests []list.Test
+	var tests []job
 	for i := range 30 {
-		tests = append(tests, list.Test{Cores: 1 + i%7, Seconds: i % 4})
+		tests = append(tests, job{Test: list.Test{Cores: 1 + i%7, Seconds: i % 4}})
 	}
 	var users [5]atomic.Int32
 	ended := 0
-	schedule(tests, []int{0, 1, 2, 3, 4}, func(test list.Test, cores []int) outcome {
+	schedule(tests, []int{0, 1, 2, 3, 4}, func(test job, cores []int) outcome {
 		for _, core := range cores {
 			if users[core].Add(1) > 1 {
 				t.Errorf("core %d is shared", core)
@@ -66,6 +77,9 @@ func TestTheKnownIssuesNameEveryOpenBug(t *testing.T) {
 	for _, test := range list.Tests() {
 		if test.OpenBug != "" && !strings.Contains(string(page), "| "+test.OpenBug+" |") {
 			t.Errorf("the known issues lack %s, which %s shows", test.OpenBug, test.Name)
+		}
+		if (test.OpenBug == "") != (test.FailsWith == "") {
+			t.Errorf("%s needs both open_bug and fails_with, or neither", test.Name)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -29,13 +30,14 @@ const (
 )
 
 type outcome struct {
-	test    list.Test
+	test    job
 	verdict verdict
 	output  string
 	took    time.Duration
+	cpu     time.Duration
 }
 
-func run(program string, test list.Test, cores []int) outcome {
+func run(test job, cores []int) outcome {
 	// A child inherits its thread's cores, and is killed when that thread ends. This one ends with the goroutine.
 	runtime.LockOSThread()
 	var set unix.CPUSet
@@ -49,16 +51,19 @@ func run(program string, test list.Test, cores []int) outcome {
 	if err != nil {
 		return outcome{test: test, verdict: failed, output: err.Error()}
 	}
-	command := exec.Command(program, "-test.run", "^"+test.Name+"$", "-test.v", "-test.timeout", "15m")
+	command := exec.Command(test.program, "-test.run", "^"+test.Name+"$", "-test.v", "-test.timeout", "15m")
 	if test.Timed && len(cores) == test.Cores {
 		command.Args = append(command.Args, "-timed")
 	}
-	command.Dir, command.Env = "scenarios", append(os.Environ(), "TMPDIR="+scratch)
+	command.Dir, command.Env = test.dir, append(os.Environ(), "TMPDIR="+scratch)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	command.WaitDelay = 10 * time.Second
 	began := time.Now()
 	output, err := command.CombinedOutput()
-	o := outcome{test, judge(test, string(output), err == nil), string(output), time.Since(began)}
+	o := outcome{test: test, verdict: judge(test.Test, string(output), err == nil), output: string(output), took: time.Since(began)}
+	if state := command.ProcessState; state != nil {
+		o.cpu = state.UserTime() + state.SystemTime()
+	}
 	if o.verdict == failed {
 		o.output += fmt.Sprintf("It ended with %v. Its files are kept in %s.\n", err, scratch)
 	} else {
@@ -67,14 +72,20 @@ func run(program string, test list.Test, cores []int) outcome {
 	return o
 }
 
-// judge excuses only a failure that the test itself reports: not a panic, a timeout or a name that matches nothing.
+// fails says whether it fails the command. In CI, a test that could not run does.
+func (v verdict) fails() bool { return v == failed || v == skipped && os.Getenv("CI") != "" }
+
+// judge excuses only the failure that a test's row names: not a panic, a timeout or a name that matches nothing.
 // Nor does it excuse what a trial's final checks find.
 func judge(test list.Test, output string, succeeded bool) verdict {
 	says := func(word string) bool { return strings.Contains(output, "--- "+word+": "+test.Name+" (") }
+	isNamed := slices.ContainsFunc(strings.Split(test.FailsWith, "|"), func(words string) bool {
+		return words != "" && strings.Contains(output, words)
+	})
 	switch {
 	case !succeeded && strings.Contains(output, trial.FinalChecksFailed):
 		return failed
-	case says("FAIL") && test.OpenBug != "" && strings.Contains(output, "\nFAIL\n"):
+	case says("FAIL") && test.OpenBug != "" && isNamed && strings.Contains(output, "\nFAIL\n"):
 		return failedAsExpected
 	case !succeeded:
 		return failed

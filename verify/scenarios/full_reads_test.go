@@ -96,7 +96,7 @@ func TestReadsGoOnWithMoreInFlightThanAFullDiskTakes(t *testing.T) {
 		ctx, cancel = context.WithTimeout(context.Background(), 8*time.Second)
 		defer cancel()
 		_, err := t.ClientOf(leader).Get(ctx, "absent")
-		t.Must(err)
+		t.Require(err == nil, "no read after the restart: %w", err)
 		t.Abandon()
 	})
 }

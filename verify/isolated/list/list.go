@@ -1,5 +1,6 @@
-// Package list names the scenarios that run in a stage of their own, and the open bugs that they show.
+// Package list names the scenarios that run on cores of their own, and the open bugs that they show.
 // There is one file for each area. `go run ./isolated` runs them, and a plain `go test ./scenarios` leaves them out.
+// All other tests share the cores, and need a row, in shared.toml, only if they are long or run on request.
 package list
 
 import (
@@ -17,16 +18,20 @@ var files embed.FS
 // Test is one row of a list.
 type Test struct {
 	Name string
-	// How many cores it gets to itself.
+	// How many cores it gets to itself. With none, it shares them all.
 	Cores int
 	// About how long it takes. The longest start first.
 	Seconds int
 	// It is expected to fail until this bug, which the known issues describe, is fixed.
 	OpenBug string `toml:"open_bug"`
+	// Words of that failure, or several such with | between them. Any other failure is not excused.
+	FailsWith string `toml:"fails_with"`
 	// It shows that bug only at times.
 	Intermittent bool
 	// It is held to the promised times, if the machine has that many cores.
 	Timed bool
+	// `go run ./isolated` leaves it out, and this command runs it.
+	OnRequest string `toml:"on_request"`
 }
 
 // Tests returns the rows of all lists.
@@ -50,11 +55,13 @@ func Tests() []Test {
 	return tests
 }
 
-// Pattern matches the name of every listed test, in the form that `go test -skip` takes.
+// Pattern matches the name of every test with cores of its own, in the form that `go test -skip` takes.
 func Pattern() string {
 	var names []string
 	for _, test := range Tests() {
-		names = append(names, test.Name)
+		if test.Cores > 0 {
+			names = append(names, test.Name)
+		}
 	}
 	return "^(" + strings.Join(names, "|") + ")$"
 }

@@ -98,7 +98,15 @@ func TestABackupBehindTheHistoryTakesADifferenceAndIsPruned(t *testing.T) {
 	following := v.backUp(s, "--follow")
 	following.says("Following")
 	must(t, os.Rename(v.place, v.place+".gone"))
-	following.fails("is missing")
+	following.says("is missing")
+	s.admit(70, 71)
+	await(t, func() error {
+		_ = os.RemoveAll(v.place)
+		return os.Rename(v.place+".gone", v.place)
+	})
+	s.awaitBackupOf(time.Now())
+	following.kill()
+	v.verify().succeeds("630 records")
 }
 
 func TestABackupThatBeginsOnAFullDiskFollowsOnceThereIsRoom(t *testing.T) {
@@ -278,9 +286,7 @@ func TestABundleIsRestoredAsOneTransaction(t *testing.T) {
 }
 
 // Long keys make a delete that goes in 700 pieces, one with each batch.
-func TestATimeInTheMiddleOfALargeDeleteHasAllOfItsRangeOrNone(t *testing.T) {
-	t.Parallel()
-	s, v := startSite(t, cluster.Options{Tuning: map[string]any{"history_bytes": 1 << 30}}), newVault(t)
+func (s site) putLongKeys() {
 	for first := 0; first < 700; first += 35 {
 		var puts []clientv3.Op
 		for number := range 35 {
@@ -288,6 +294,12 @@ func TestATimeInTheMiddleOfALargeDeleteHasAllOfItsRangeOrNone(t *testing.T) {
 		}
 		s.do(puts...)
 	}
+}
+
+func TestATimeInTheMiddleOfALargeDeleteHasAllOfItsRangeOrNone(t *testing.T) {
+	t.Parallel()
+	s, v := startSite(t, cluster.Options{Tuning: map[string]any{"history_bytes": 1 << 30}}), newVault(t)
+	s.putLongKeys()
 	s.admit(0, 1)
 	right, following := s.records("patient/"), v.backUp(s, "--follow")
 	following.says("Following")

@@ -231,3 +231,13 @@ func (j *job) ends(code int, text string) string {
 	}
 	return j.says("")
 }
+
+// awaitBackupOf waits until a backup has told the cluster that it reaches past `moment`.
+func (s site) awaitBackupOf(moment time.Time) {
+	await(s.t, func() error {
+		if end, err := s.Keepers()[0].Metric("backup_end_seconds"); int64(end) <= moment.Unix() {
+			return fmt.Errorf("the backup reaches %v (%v), and not %v", end, err, moment.Unix())
+		}
+		return nil
+	})
+}

@@ -156,9 +156,6 @@ impl Records {
     }
 
     fn load(&self, command: Bytes, tx: &mut Transaction) -> Result<Bytes, Failure> {
-        if tx.is_held() {
-            return Err(store::Error::Refused(Lack::Cleaning).into());
-        }
         let was_loading = Counters::load(tx)?.is_loading;
         let history_age = *self.history_age.lock();
         let reply = load::execute(

@@ -70,6 +70,9 @@ pub(crate) fn execute(
     }
     // Release 0.2.0 passes over this step too. The sender sees that in the state.
     if let Some(step) = request.step.filter(|it| is_upgraded || !matches!(it, Step::Erasures(_))) {
+        if tx.is_held() {
+            return Err(store::Error::Refused(store::Lack::Cleaning).into());
+        }
         // The sweep and the counts see only whole batches, so each phase must show in one.
         if decode(tx.under_open(&[LOAD])?)?.phase != stored.phase {
             return Err(Rejection::Unfinished.into());

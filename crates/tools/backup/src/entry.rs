@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use transfer::Erasures;
 
 use crate::Time;
 use crate::pack::{Contents, Pack};
@@ -36,7 +37,7 @@ pub struct Entry {
     pub(crate) written: Time,
     /// The run that wrote it, unless that was its last.
     pub(crate) writer: Option<Id>,
-    /// How many [erasures](crate::erasures) the backup has stored.
+    /// How many parts of [erasures](crate::erasures) the backup knows to be done.
     pub(crate) erasures: usize,
     /// The newest pack with `cluster.toml`.
     pub(crate) configuration: Option<Pack>,
@@ -45,6 +46,10 @@ pub struct Entry {
     pub(crate) spans: Spans,
     pub(crate) shards: Vec<Progress>,
     pub(crate) packs: Vec<Pack>,
+    /// How many of those are each shard's. Release 0.2.0 wrote neither this nor what follows.
+    pub(crate) erasures_by_shard: Vec<u64>,
+    /// The last of those that are done, and all that are under way.
+    pub(crate) new_erasures: Erasures,
 }
 
 /// Begins with a full copy, and needs nothing that is older.
@@ -140,7 +145,25 @@ impl Entry {
     pub(crate) fn move_on(&mut self) {
         (self.number, self.previous, self.id) = (self.number + 1, self.id, rand::random());
         self.packs.clear();
+        self.new_erasures.done.clear();
         self.generation_mut().later_bytes += ENTRY_BYTES;
+    }
+
+    pub(crate) fn is_well_formed(&self) -> bool {
+        !self.generations.is_empty() && self.packs.iter().all(|it| it.shard < self.shards.len())
+    }
+
+    /// The latest that it names for any change, scan or sample.
+    pub(crate) fn latest_time(&self) -> Time {
+        let latest =
+            |it: &Progress| it.base.map(|it| it.end.time).max(Some(it.dated.max(it.through)));
+        self.shards.iter().filter_map(latest).max().unwrap_or_default()
+    }
+
+    /// The number of the oldest entry that a restore of the newest time needs, now or once the scans end.
+    pub(crate) fn first_needed(&self) -> u64 {
+        let bases = self.shards.iter().filter_map(|it| it.base);
+        bases.map(|it| it.start.generation).fold(self.generation().first, u64::min)
     }
 
     pub(crate) fn generation(&self) -> &Generation {
@@ -180,6 +203,13 @@ impl Entry {
             let pages = 0..shard.next_page;
             shard.scan = Some(Scan { start, next: Bytes::new(), held: Vec::new(), pages });
         }
+    }
+
+    /// Begins a generation after damage, so the old bases serve no later time.
+    pub(crate) fn begin_afresh(&mut self) {
+        self.begin_generation();
+        self.shards.iter_mut().for_each(|it| it.base = None);
+        self.spans.is_open = false;
     }
 
     /// Gives up a shard's changes up to `revision`, and begins a scan that stores only the values

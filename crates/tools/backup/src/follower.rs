@@ -1,18 +1,19 @@
 //! A [`Follower`] reads one shard, stores what it finds in packs, and reports each [`Step`].
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
-use tokio::sync::mpsc;
+use tokio::sync::{Mutex, mpsc};
 use tokio::time::{Instant, sleep, timeout_at};
-use transfer::{KeyValue, Source};
+use transfer::{Erasures, KeyValue, Source};
 
+use crate::clock::Clock;
 use crate::entry::{Moment, Progress, Scan};
-use crate::erasures::Erasure;
 use crate::pack::{Contents, Pack, Row};
 use crate::{Archive, Time, spawn};
 
@@ -26,10 +27,15 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 
 type Batches = BoxStream<'static, Result<Vec<Row>>>;
 
+#[derive(Debug, thiserror::Error)]
+#[error("the shard has been filled by an import or a restore")]
+pub struct Loaded;
+
 pub enum Step {
     Stored(Pack),
     ScanEnded(Moment),
-    Erased(Erasure),
+    /// All that are known.
+    Erased(Erasures),
     /// For [`Entry::reach`](crate::Entry::reach).
     Seen(Moment),
 }
@@ -41,8 +47,9 @@ pub struct Follower {
     pub source: Source,
     pub generation: u64,
     pub shard: usize,
-    /// How many of the shard's erasures the backup has.
-    pub erasures: u64,
+    pub clock: Arc<Clock>,
+    /// Of all shards, with a source for each.
+    pub erasures: Arc<(Mutex<Erasures>, Vec<Source>)>,
     pub steps: mpsc::Sender<(usize, Step)>,
 }
 
@@ -56,28 +63,51 @@ impl Follower {
 
     /// A backup reaches a time only with all the erasures and pages of the trail that came before it.
     async fn sample(&self, mut next_page: u64) -> Result<()> {
-        let (shard, mut known) = (self.shard, self.erasures);
+        let counts = |all: &Erasures| (all.done_in(self.shard), all.begun_in(self.shard));
+        let (mut done, mut begun) = counts(&*self.erasures.0.lock().await);
         loop {
-            let time = Time::now();
+            let time = self.clock.tick();
             let pages = self.store_trail(next_page..u64::MAX);
-            let ((erasures, revision), last) =
-                tokio::try_join!(self.source.erasures(known), pages)?;
+            let (listed, last) =
+                tokio::try_join!(self.clock.list_erasures(&self.source, done), pages)?;
             if let Some(Contents::Trail { last, .. }) = last {
                 next_page = last + 1;
             }
-            for etcd_proto::Erasure { id, prefix, revision, .. } in erasures {
-                self.report(Step::Erased(Erasure { id, shard, prefix, revision })).await?;
-                known += 1;
+            // All shards are asked, so that no entry knows of one part and not of the others.
+            if listed.begun != begun || !listed.erasures.is_empty() {
+                let mut all = self.erasures.0.lock().await;
+                if all.refresh(&self.erasures.1).await? {
+                    self.report(Step::Erased(all.clone())).await?;
+                }
+                (done, begun) = counts(&all);
             }
+            let revision = listed.header.context("the answer has no header")?.revision;
             self.report(Step::Seen(Moment { time, revision })).await?;
             sleep(SAMPLE_INTERVAL).await;
         }
     }
 
+    /// An empty shard may get its first records by a load, whose history cannot be followed.
+    async fn await_first_change(&self) -> Result<()> {
+        loop {
+            // Unlike a read, this call leaves no line in the audit trail.
+            let header = self.source.list_erasures(u64::MAX).await?.header;
+            if header.is_some_and(|it| it.revision > 1) && self.source.revision().await? > 1 {
+                ensure!(!self.source.was_loaded().await?, Loaded);
+                return Ok(());
+            }
+            sleep(SAMPLE_INTERVAL / 4).await;
+        }
+    }
+
     /// A change was written before it arrived here, and before the second that the keeper names.
     async fn follow(self, revision: i64, mut dated: Time) -> Result<()> {
+        if revision <= 1 {
+            self.await_first_change().await?;
+        }
+        let clock = self.clock.clone();
         let changes = self.source.changes_in_stretches(revision).map_ok(move |changes| {
-            let arrived = Time::now().next();
+            let arrived = clock.now().next();
             Vec::from_iter(changes.into_iter().map(|change| {
                 let written = Time::default() + Duration::from_secs(change.written_before);
                 dated = dated.max(arrived.min(written));
@@ -110,7 +140,7 @@ impl Follower {
         })
         .await?;
         let revision = self.source.revision().await?;
-        self.report(Step::ScanEnded(Moment { time: Time::now().next(), revision })).await
+        self.report(Step::ScanEnded(Moment { time: self.clock.tick().next(), revision })).await
     }
 
     async fn store_trail(&self, pages: Range<u64>) -> Result<Option<Contents>> {

@@ -2,8 +2,8 @@
 //!
 //! A backup is an ordinary client. In each shard it follows the changes and the audit trail, and
 //! meanwhile scans the records. All go into sealed *packs*. A chain of numbered *entries* lists the packs, and says
-//! how far each shard has come. Only the erasures and the head, which names the newest entry, are
-//! ever overwritten.
+//! how far each shard has come. Only the head and a spare list of the erasures are ever overwritten,
+//! and an older state of either does no harm.
 //!
 //! ```text
 //! head
@@ -16,6 +16,8 @@
 //! from the backup's place. `docs/backup.md` has the promises.
 
 mod archive;
+mod chain;
+mod clock;
 mod configuration;
 mod entry;
 mod erasures;
@@ -51,7 +53,7 @@ use tokio_util::task::AbortOnDropHandle;
 /// Tells the operator a line.
 pub type Say = fn(String);
 
-/// A failure that trying again cannot mend.
+/// What is wrong with a backup, as opposed to a failure to reach it.
 #[derive(Debug, thiserror::Error)]
 enum Refusal {
     #[error("the backup is incomplete: {0} is missing")]

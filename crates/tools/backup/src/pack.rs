@@ -98,7 +98,11 @@ impl Row {
 
 impl Pack {
     pub fn name(&self) -> String {
-        format!("{PACKS}/{:012}/{:032x}", self.generation, u128::from_be_bytes(self.id))
+        format!("{}/{:032x}", Self::folder(self.generation), u128::from_be_bytes(self.id))
+    }
+
+    pub fn folder(generation: u64) -> String {
+        format!("{PACKS}/{generation:012}")
     }
 
     pub async fn write(
@@ -125,7 +129,7 @@ impl Pack {
     pub async fn read_index(&self, archive: &Archive) -> Result<Vec<Row>> {
         let name = self.name();
         let sealed = archive.get_part(&name, 0..self.index_bytes, self.bytes).await?;
-        archive.decode(&name, sealed)
+        archive.decode(&name, &archive.unseal(&name, sealed)?)
     }
 
     pub async fn read(&self, archive: &Archive) -> Result<Vec<KeyValue>> {

@@ -8,11 +8,13 @@ use futures_util::TryStreamExt;
 use futures_util::future::try_join_all;
 use paxos::ClusterId;
 use tokio::time::sleep;
+use transfer::Erasures;
 
 use crate::archive::is_damage;
-use crate::entry::Base;
-use crate::erasures::Erasure;
-use crate::pack::Pack;
+use crate::chain::End;
+use crate::entry::{Base, Progress};
+use crate::erasures::Destination;
+use crate::pack::{Contents, Pack};
 use crate::{Archive, Entry, Say, Time};
 
 /// A time so recent may be yet to reach a backup that is being written.
@@ -29,7 +31,12 @@ pub struct Plan {
     /// Changes that are dated later are left out.
     pub(crate) limit: Option<Time>,
     pub(crate) shards: Vec<ShardPlan>,
-    pub(crate) erasures: Vec<Erasure>,
+    /// To the backup's end, which a given time does not depend on.
+    pub damage: Option<anyhow::Error>,
+    pub(crate) erasures: Erasures,
+    /// How many parts the damaged end knew of, at least.
+    pub(crate) erasures_due: usize,
+    pub(crate) destination: Option<Destination>,
 }
 
 #[derive(Clone)]
@@ -44,7 +51,8 @@ pub struct ShardPlan {
 impl Plan {
     /// Without `at`, it restores all that the backup has of each shard.
     pub async fn make(archive: Archive, at: Option<Time>) -> Result<Self> {
-        let newest = newest(&archive, at).await?;
+        let End { entry: newest, head, damage, .. } = end(&archive, at).await?;
+        let lost_head = head.filter(|it| it.number > newest.number);
         let (spans, place) = (&newest.spans, &archive.place);
         let Some(time) = at.or(spans.end()) else { bail!("{place} is incomplete. {spans}") };
         ensure!(spans.contains(time), "{place} cannot restore {time}. {spans}");
@@ -57,9 +65,15 @@ impl Plan {
             }
         });
         let tops = try_join_all(tops).await?;
-        let shards = gather(&archive, newest.oldest(), &tops, &times).await?;
+        let mut shards = gather(&archive, newest.oldest(), &tops, &times).await?;
+        if let Some(at) = at {
+            shards.iter_mut().for_each(|it| it.leave_out_changes_after(at));
+        }
         Ok(Self {
             erasures: archive.erasures(&newest).await?,
+            erasures_due: lost_head.map_or(0, |it| it.erasures.unwrap_or(1)),
+            destination: None,
+            damage,
             archive,
             cluster: ClusterId(newest.cluster),
             time,
@@ -67,6 +81,11 @@ impl Plan {
             shards,
             newest,
         })
+    }
+
+    /// The last time that the backup can restore.
+    pub fn end(&self) -> Time {
+        self.newest.spans.end().unwrap_or(self.time)
     }
 
     /// The records of a given time are restored whatever else is damaged.
@@ -86,23 +105,41 @@ impl Plan {
     }
 }
 
-/// A given time does not depend on what came after it, so damage at the end is passed over then.
-async fn newest(archive: &Archive, at: Option<Time>) -> Result<Entry> {
-    let Some(at) = at else { return archive.newest().await };
-    loop {
-        let newest = match archive.newest().await {
-            Err(error) if is_damage(&error) => {
-                let sound = archive.newest_sound().await?;
-                return sound.filter(|it| it.spans.contains(at)).ok_or(error);
-            }
-            newest => newest?,
+impl ShardPlan {
+    /// Dates never go back, so no pack is needed after the first that passes both `time` and the base.
+    fn leave_out_changes_after(&mut self, time: Time) {
+        let last_of = |pack: &Pack| match pack.contents {
+            Contents::Changes { last } => Some(last),
+            _ => None,
         };
-        let is_recent = (at - LAG_MAX..at + LAG_MAX).contains(&Time::now());
-        if newest.spans.end() >= Some(at) || newest.writer.is_none() || !is_recent {
-            return Ok(newest);
+        let passing = self.packs.iter().filter_map(last_of);
+        let passing = passing.filter(|it| it.time > time && it.revision >= self.base.end.revision);
+        if let Some(revision) = passing.map(|it| it.revision).min() {
+            self.packs.retain(|pack| last_of(pack).is_none_or(|it| it.revision <= revision));
+        }
+    }
+}
+
+/// A given time does not depend on what came after it, so only then may the end be damaged.
+async fn end(archive: &Archive, at: Option<Time>) -> Result<End> {
+    loop {
+        let mut end = archive.end().await?;
+        let spans = &end.entry.spans;
+        if let Some(error) = end.damage.take_if(|_| !at.is_some_and(|at| spans.contains(at))) {
+            return Err(error);
+        }
+        let is_recent = at.is_some_and(|at| (at - LAG_MAX..at + LAG_MAX).contains(&Time::now()));
+        if spans.end() >= at || end.entry.writer.is_none() || !is_recent {
+            return Ok(end);
         }
         sleep(POLL_INTERVAL).await;
     }
+}
+
+/// In a run that catches up on a day, the changes pass each time long before `through` does.
+fn has_all_of(shard: &Progress, time: Time) -> bool {
+    let serves = |it: Base| it.end.time <= time && it.end.revision <= shard.revision;
+    shard.through >= time || shard.dated > time && shard.base.is_some_and(serves)
 }
 
 /// The first entry in which `shard` reaches `time`, by bisection. If that one is damaged it gives a
@@ -118,7 +155,7 @@ async fn first_through(
         let middle = u64::midpoint(low, high.number);
         match archive.first_sound((low..=middle).rev()).await? {
             Some(it) if it.backup != newest.backup => return Err(archive.blame_entry(it.number)),
-            Some(it) if it.shards[shard].through >= time => high = it,
+            Some(it) if has_all_of(&it.shards[shard], time) => high = it,
             _ => low = middle + 1,
         }
     }

@@ -1,11 +1,12 @@
 //! A [`Reversal`] makes one prefix of a running cluster what it was at a plan's time.
 //!
 //! It uses ordinary transactions, so records get new revisions and watchers hear of them. Each
-//! requires that its keys are as they were when the operator was asked.
+//! requires that its keys are as they were when the operator was asked, and that no erasure has begun
+//! which the plan does not allow for.
 
 use std::collections::{BTreeMap, HashMap};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use config::{Cluster, TxnLimits};
 use etcd_proto::compare::{CompareTarget, TargetUnion};
@@ -14,9 +15,11 @@ use etcd_proto::{Compare, DeleteRangeRequest, PutRequest, RequestOp, TxnRequest}
 use futures_util::future::ready;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use keeper_server::shard_key::ShardMap;
-use transfer::{KeyValue, Source, one_by_one};
+use tokio::sync::Mutex;
+use transfer::{Erasures, KeyValue, Source, one_by_one};
 
 use crate::Plan;
+use crate::erasures::Destination;
 use crate::selection::fingerprint;
 
 /// More than a transaction needs for each edit, besides its value and twice its key.
@@ -30,6 +33,8 @@ pub struct Reversal {
     prefix: Bytes,
     cluster: Source,
     shard_map: ShardMap,
+    /// Its erasures are those that the plan allows for, and any later ones beside the prefix.
+    destination: Mutex<Destination>,
     limits: TxnLimits,
     /// Each key with its present revision, or 0 if it is absent.
     to_put: HashMap<Bytes, i64>,
@@ -50,7 +55,10 @@ impl Reversal {
     /// Changes nothing. It reads all that it will need of the backup, so damage shows here.
     pub async fn prepare(plan: Plan, cluster: &Cluster, prefix: Bytes) -> Result<Self> {
         let limits = cluster.tuning.txn_limits();
-        let (shard_map, cluster) = (ShardMap::load(cluster)?, Source::of_cluster(cluster)?);
+        let destination =
+            plan.destination.clone().context("the plan lacks the cluster's erasures")?;
+        let (shard_map, cluster) = (destination.shard_map.clone(), Source::of_cluster(cluster)?);
+        let destination = Mutex::new(destination);
         // A slice would keep its whole pack or response in memory.
         let summary = |it: KeyValue| {
             (Bytes::copy_from_slice(&it.key), ((fingerprint(&it.value), it.lease), it.mod_revision))
@@ -67,7 +75,17 @@ impl Reversal {
             }
         }
         let to_delete = present.into_iter().map(|(key, (_, revision))| (key, revision)).collect();
-        Ok(Self { plan, prefix, cluster, shard_map, limits, to_put, to_delete, unchanged })
+        Ok(Self {
+            plan,
+            prefix,
+            cluster,
+            shard_map,
+            destination,
+            limits,
+            to_put,
+            to_delete,
+            unchanged,
+        })
     }
 
     /// How many records it brings back, overwrites and deletes.
@@ -77,6 +95,7 @@ impl Reversal {
     }
 
     pub async fn apply(&self) -> Result<()> {
+        self.check_erasures().await?;
         let puts = one_by_one(self.plan.records(&self.prefix)).try_filter_map(|record| {
             let KeyValue { key, value, lease, lease_ttl, .. } = record;
             let lease = (lease != 0).then_some((lease, lease_ttl.max(LEASE_TTL_MIN)));
@@ -123,12 +142,33 @@ impl Reversal {
         let compare = edits.iter().map(Edit::comparison).collect();
         let operation = |edit: Edit| RequestOp { request: Some(edit.into_request()) };
         let success = edits.into_iter().map(operation).collect();
-        let txn = TxnRequest { compare, success, failure: Vec::new() };
+        let mut txn = TxnRequest { compare, success, failure: Vec::new() };
+        loop {
+            let begun = self.destination.lock().await.erasures.begun_in(shard.0.into());
+            ensure!(
+                std::mem::replace(&mut txn.compare[0].erasures_below, begun + 1) != begun + 1,
+                "a client has written under the prefix meanwhile. Its write was kept, and the \
+                 restore is unfinished; run it again"
+            );
+            if self.cluster.transact(shard, txn.clone()).await? {
+                return Ok(());
+            }
+            self.check_erasures().await?;
+        }
+    }
+
+    /// Fails if one has begun that has any key in common with the prefix.
+    async fn check_erasures(&self) -> Result<()> {
+        let Destination { shards, erasures, .. } = &mut *self.destination.lock().await;
+        let near = |all: &Erasures| all.parts().filter(|it| it.meets(&self.prefix)).count();
+        let mut latest = erasures.clone();
+        latest.refresh(shards).await?;
         ensure!(
-            self.cluster.transact(shard, txn).await?,
-            "a client has written under the prefix meanwhile. Its write was kept, and the restore \
-             is unfinished; run it again"
+            near(&latest) == near(erasures),
+            "an erasure has begun under the prefix meanwhile. What it erases stays erased, and the \
+             restore is unfinished; run it again"
         );
+        *erasures = latest;
         Ok(())
     }
 }

@@ -1,5 +1,7 @@
 //! Fills an empty cluster from a backup. Clients are kept out until every record is in.
 
+use std::collections::HashSet;
+use std::future::ready;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -7,7 +9,7 @@ use bytes::Bytes;
 use bytesize::ByteSize;
 use config::Cluster;
 use futures_util::TryStreamExt;
-use transfer::{Load, Phase, Target, bytes_of, read_ahead};
+use transfer::{KeyValue, Load, Phase, Target, bytes_of, one_by_one, read_ahead, unused_revision};
 
 use crate::{Plan, Say};
 
@@ -18,31 +20,63 @@ const BATCHES_AT_ONCE: usize = 12;
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Returns the number of records, and the revision from which every shard goes on.
-pub async fn restore_all(plan: &Plan, cluster: &Cluster, say: Say) -> Result<(i64, i64)> {
-    let (target, revision) = (Target::connect(cluster)?, plan.revision().await?);
+pub async fn restore_all(plan: &mut Plan, cluster: &Cluster, say: Say) -> Result<(i64, i64)> {
+    let (target, origin) = (Target::connect(cluster)?, origin(plan));
+    if !target.finish_opening(&origin).await? {
+        open_other_restore(&target).await?;
+        clear_other_restore(&target, &origin, say).await?;
+        let mut load = target.begin(&origin).await?;
+        // Otherwise an earlier run has set them all.
+        if target.states().await?.iter().all(|it| it.phase() == Phase::Records) {
+            let filled = async {
+                fill(plan, &load, say).await?;
+                for prefix in plan.refresh_erasures().await? {
+                    // A run names each key only once.
+                    load = target.begin(&origin).await?;
+                    remove_erased(plan, &load, prefix).await?;
+                }
+                load.inherit(&plan.erasures).await
+            };
+            filled.await.context(
+                "the restore is unfinished, and the cluster stays closed to clients until one succeeds",
+            )?;
+        }
+        let known = plan.newest.shards.iter().map(|it| it.revision).max().unwrap_or(0);
+        load.advance_all(unused_revision(known)).await?;
+        load.finish().await?;
+    }
+    let states = target.states().await?;
+    Ok((states.iter().map(|it| it.records).sum(), states[0].revision))
+}
+
+/// Two tries with the same origin load the same rows.
+fn origin(plan: &Plan) -> String {
     let changes = plan.shards.iter().map(|it| i128::from(it.revision)).sum::<i128>();
     let (backup, time) = (u128::from_be_bytes(plan.newest.backup), plan.time);
     let origin = match plan.limit {
         Some(_) => format!("{ORIGIN} {backup:032x} as of {time}"),
         None => format!("{ORIGIN} {backup:032x} with {changes} revisions"),
     };
-    if !target.finish_opening(&origin).await? {
-        open_other_restore(&target).await?;
-        clear_other_restore(&target, &origin, say).await?;
-        if target.states().await?.iter().all(|it| it.phase() == Phase::Empty) {
-            plan.hand_down_erasures(cluster).await?;
-        }
-        let load = target.begin(&origin).await?;
-        // Otherwise an earlier run has set them all.
-        if target.states().await?.iter().all(|it| it.phase() == Phase::Records) {
-            fill(plan, &load, say).await.context(
-                "the restore is unfinished, and the cluster stays closed to clients until one succeeds",
-            )?;
-        }
-        load.advance_all(revision).await?;
-        load.finish().await?;
+    // Shards that an earlier try has opened list the backup's erasures as well.
+    let ids = HashSet::<_>::from_iter(plan.erasures.parts().map(|it| it.id));
+    let own = plan.destination.iter().flat_map(|it| it.erasures.parts());
+    let own = own.filter(|it| !ids.contains(&it.id)).count();
+    match (plan.erasures.done.len(), plan.erasures.under_way.len(), own) {
+        (0, 0, 0) => origin,
+        (done, under_way, own) => format!("{origin} and {done}+{under_way}+{own} erasures"),
     }
-    Ok((target.states().await?.iter().map(|it| it.records).sum(), revision))
+}
+
+/// Removes what an erasure has taken of the rows that were loaded under `prefix` before it was known.
+async fn remove_erased(plan: &Plan, load: &Load, prefix: Bytes) -> Result<()> {
+    let kept: HashSet<_> =
+        one_by_one(plan.records(&prefix)).map_ok(|it| it.key).try_collect().await?;
+    let loaded = load.read_all(prefix.clone(), 0, true);
+    let loaded: Vec<_> =
+        loaded.try_take_while(|it| ready(Ok(it.key.starts_with(&prefix)))).try_collect().await?;
+    let erased = loaded.into_iter().filter(|it| !kept.contains(&it.key));
+    load.set_records(erased.map(|it| KeyValue { key: it.key, ..Default::default() }).collect())
+        .await
 }
 
 /// One that has opened some shards can only be completed, even if the backup has grown since.
@@ -51,7 +85,7 @@ async fn open_other_restore(target: &Target) -> Result<()> {
     ensure!(
         !(other.starts_with(ORIGIN) && target.finish_opening(&other).await?),
         "the earlier {other} had opened some shards. It is now complete, and the cluster is open; \
-         nothing else was restored"
+         nothing else was restored. Repeat any erasure that is later than it"
     );
     Ok(())
 }

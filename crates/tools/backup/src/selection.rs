@@ -16,7 +16,6 @@ use futures_util::{StreamExt, TryStreamExt};
 use transfer::Rows;
 
 use crate::entry::Base;
-use crate::erasures::Erased;
 use crate::pack::{Contents, Pack, Row};
 use crate::plan::ShardPlan;
 use crate::{Plan, Time, spawn};
@@ -91,7 +90,7 @@ impl Plan {
     }
 
     fn choose(&self, shard: usize, prefix: Bytes) -> BoxStream<'static, Result<Choice>> {
-        let (erased, shard) = (Erased::in_shard(shard, &self.erasures), &self.shards[shard]);
+        let (is_erased, shard) = (self.erased_in(shard), &self.shards[shard]);
         let (mut selection, archive) = (Selection::new(self, shard), self.archive.clone());
         let packs = shard.packs.iter().filter(|it| may_hold(it, &prefix));
         let mut packs =
@@ -104,7 +103,9 @@ impl Plan {
         let mut indexes = indexes.buffered(INDEXES_AT_ONCE);
         Box::pin(async_stream::try_stream! {
             while let Some((role, index, pack)) = indexes.try_next().await? {
-                let take = |row: &Row| row.key.starts_with(&prefix) && !erased.covers(row) && selection.take(role, row);
+                // The key of a large delete is only where its range begins.
+                let counts = |row: &Row| !row.range_end.is_empty() || row.key.starts_with(&prefix) && !is_erased(row);
+                let take = |row: &Row| counts(row) && selection.take(role, row);
                 let mut chosen = Vec::from_iter(index.iter().rev().map(take));
                 chosen.reverse();
                 yield Choice { pack, index, chosen };

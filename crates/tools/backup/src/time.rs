@@ -17,7 +17,12 @@ impl Time {
 
     /// Zero if it is still to come.
     pub fn elapsed(self) -> Duration {
-        Duration::from_millis(Self::now().0.saturating_sub(self.0))
+        Self::now().since(self)
+    }
+
+    /// Zero unless `earlier` is so.
+    pub(crate) fn since(self, earlier: Self) -> Duration {
+        Duration::from_millis(self.0.saturating_sub(earlier.0))
     }
 
     pub(crate) fn next(self) -> Self {

@@ -43,6 +43,10 @@ pub async fn verify(archive: Archive, say: Say) -> Result<Verified> {
             reported = Instant::now();
         }
     }
+    match archive.listed_erasures(&newest).await {
+        Err(error) if error.is::<Refusal>() => flaws.push(error.to_string()),
+        listed => drop(listed?),
+    }
     ensure!(flaws.is_empty(), "{}", flaws.join("\n"));
 
     let choices = Plan::make(archive.clone(), None).await?.choices(&Bytes::new());

@@ -5,22 +5,24 @@ use std::collections::VecDeque;
 use std::io;
 use std::path::PathBuf;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Error, Result, bail, ensure};
 use bytesize::ByteSize;
 use config::Cluster;
 use etcd_proto::BackupNote;
 use futures_util::FutureExt;
-use futures_util::future::{join_all, select_all, try_join_all};
+use futures_util::future::{BoxFuture, join_all, select_all, try_join_all};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use tokio_util::sync::CancellationToken;
-use transfer::{Source, flush_trail};
+use transfer::{Erasures, Source, flush_trail};
 
+use crate::chain::End;
+use crate::clock::{Clock, READINGS};
 use crate::entry::Id;
-use crate::erasures::Erasure;
-use crate::follower::{Follower, Step};
+use crate::follower::{Follower, Loaded, Step};
 use crate::prune::prune;
 use crate::{Archive, Entry, Refusal, Say, Spans, Time, spawn};
 
@@ -39,7 +41,12 @@ const CATCH_UP_TIME: Duration = Duration::from_secs(5);
 const STOP_TIME: Duration = Duration::from_secs(20);
 /// A single run gives up after falling behind so often in each shard.
 const GAPS_MAX: usize = 8;
-const ENTRIES_PER_CHECK: u64 = 4;
+/// The place is searched for losses at least this far apart,
+const CHECK_PAUSE_MIN: Duration = Duration::from_secs(5);
+/// and for at most this part of the time.
+const CHECK_DIVISOR: u32 = 100;
+/// A run that has searched it once gives the search at its end this long.
+const LAST_CHECK_TIME: Duration = Duration::from_secs(5);
 const STEPS_MAX: usize = 1024;
 
 pub struct Options {
@@ -63,11 +70,15 @@ struct Writer {
     /// By shard.
     sources: Vec<Source>,
     id: Id,
+    clock: Arc<Clock>,
+    /// A tick, so only samples that this run took are later.
     began: Time,
     stop: CancellationToken,
     /// The next entry.
     draft: Entry,
-    erasures: Vec<Erasure>,
+    erasures: Erasures,
+    /// Whether this try has found all that a restore needs in the place.
+    is_whole: bool,
     /// Of the last entry that this run stored.
     stored: watch::Sender<Option<Stored>>,
     bytes: u64,
@@ -76,10 +87,11 @@ struct Writer {
     reported: (Instant, bool),
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Stored {
-    through: Option<Time>,
-    oldest: u64,
+    entry: Arc<Entry>,
+    /// What the cluster may be told: the backup's end, and when it will be stale.
+    reach: Option<(Time, Time)>,
 }
 
 /// Why the followers must stop.
@@ -88,6 +100,7 @@ enum Turn {
     Interrupted,
     GenerationDue,
     Behind(usize),
+    Damaged(Error),
 }
 
 /// Returns the bytes that it stored, and what the backup can then restore.
@@ -106,10 +119,12 @@ pub async fn back_up(
         config_text: cluster.text().to_owned(),
         sources: Vec::new(),
         id: rand::random(),
-        began: Time::now().next(),
+        clock: Arc::default(),
+        began: Time::default(),
         stop: stop.clone(),
         draft: Entry::default(),
-        erasures: Vec::new(),
+        erasures: Erasures::default(),
+        is_whole: false,
         stored: watch::Sender::new(None),
         bytes: 0,
         gaps: 0,
@@ -136,10 +151,12 @@ impl Writer {
         loop {
             let Err(error) = self.run().await else { return Ok(()) };
             let may_pass = self.stored.borrow().is_some() || is_lack_of_room(&error);
-            if !(self.options.follows && may_pass)
-                || error.is::<Refusal>()
-                || self.stop.is_cancelled()
-            {
+            // In an outage, a place may call any object missing, or give another in its stead.
+            let is_final = matches!(
+                error.downcast_ref(),
+                Some(Refusal::OtherWriter(_) | Refusal::OtherCluster(_))
+            );
+            if !(self.options.follows && may_pass) || is_final || self.stop.is_cancelled() {
                 return Err(error);
             }
             (self.options.say)(format!("Trying again: {error:#}"));
@@ -159,6 +176,7 @@ impl Writer {
                 turn = self.follow(&cluster) => turn?,
                 failure = &mut chores.0 => return failure,
             };
+            self.is_whole &= !matches!(turn, Turn::Damaged(_));
             let has_ended = matches!(turn, Turn::Done | Turn::Interrupted);
             self.draft.writer = (!has_ended).then_some(self.id);
             self.commit().await?;
@@ -167,13 +185,14 @@ impl Writer {
                 Turn::Interrupted => break false,
                 Turn::GenerationDue => self.draft.begin_generation(),
                 Turn::Behind(shard) => self.skip(shard).await?,
+                Turn::Damaged(loss) => self.begin_afresh(loss)?,
             }
             // A restore finds the start of each scan in an entry of its own.
             self.commit().await?;
         };
         drop(chores);
         ensure!(is_done, INTERRUPTED);
-        let note = self.note(self.draft.spans.end());
+        let note = note(self.draft.backup, self.reach());
         try_join_all(self.sources.iter().map(|it| it.note_backup(note))).await?;
         prune(&self.archive, self.draft.oldest()).await
     }
@@ -181,6 +200,8 @@ impl Writer {
     /// Takes the backup over, or stores its first entry.
     async fn begin(&mut self) -> Result<()> {
         let is_first_try = self.stored.borrow().is_none();
+        try_join_all((0..READINGS).map(|_| self.clock.list_erasures(&self.sources[0], u64::MAX)))
+            .await?;
         self.draft = match is_first_try && self.archive.is_unused().await? {
             true => {
                 (self.options.say)(format!("Beginning a new backup in {}.", self.archive.place));
@@ -189,11 +210,20 @@ impl Writer {
             false => self.take_over().await?,
         };
         self.check_logs().await?;
-        self.erasures = self.archive.erasures(&self.draft).await?;
-        if self.options.is_full && self.draft.is_generation_whole() {
+        self.clock.stay_after(self.draft.latest_time());
+        if is_first_try {
+            self.began = self.clock.tick().next();
+        }
+        (self.erasures, self.is_whole) = (Erasures::of(&self.sources).await?, false);
+        if self.erasures.done.len() < self.draft.erasures {
+            bail!(Refusal::OtherCluster(self.archive.place.to_string()));
+        }
+        if self.options.is_full && self.draft.number > 0 {
             self.draft.begin_generation();
         }
-        (self.draft.writer, self.draft.written) = (Some(self.id), Time::now());
+        (self.draft.writer, self.draft.written) = (Some(self.id), self.clock.now());
+        self.draft.erasures_by_shard.clear();
+        self.archive.save_erasures(&self.erasures, &mut self.draft).await?;
         self.archive.append(&self.draft).await?;
         ensure!(
             !self.archive.create(&self.draft).await?,
@@ -207,7 +237,7 @@ impl Writer {
 
     /// Refuses a cluster that has begun again under the same configuration.
     async fn check_logs(&mut self) -> Result<()> {
-        let note = self.note(None);
+        let note = note(self.draft.backup, None);
         let notes = try_join_all(self.sources.iter().map(|it| it.note_backup(note))).await?;
         let ours = notes.iter().filter(|it| it.backup_id == note.backup_id);
         let noted = ours.map(|it| Time(it.through_ms)).max();
@@ -231,24 +261,30 @@ impl Writer {
         try_join_all(self.sources.iter().map(Source::revision)).await
     }
 
+    /// Goes on from the newest entry that is sound. [`find_loss`] then finds any gap before it.
     async fn take_over(&self) -> Result<Entry> {
-        let (mut newest, place) = (self.archive.newest().await?, self.archive.place.to_string());
+        let End { entry: mut newest, last, damage, .. } = self.archive.end().await?;
+        let place = self.archive.place.to_string();
         if (newest.cluster, newest.shards.len()) != (self.cluster, self.sources.len()) {
             bail!(Refusal::OtherCluster(place));
         }
         if newest.writer.is_some_and(|writer| writer != self.id) {
-            sleep(WRITER_SILENCE.saturating_sub(newest.written.elapsed())).await;
-            if self.archive.newest().await?.id != newest.id {
+            sleep(WRITER_SILENCE.saturating_sub(self.clock.now().since(newest.written))).await;
+            if self.archive.end().await?.entry.id != newest.id {
                 bail!(Refusal::OtherWriter(place));
             }
         }
-        self.archive.entry(newest.generation().first).await?;
+        if let Some(damage) = damage {
+            (self.options.say)(format!("Going on from the last sound entry, since {damage}."));
+        }
+        newest.number = last;
         newest.move_on();
         Ok(newest)
     }
 
     async fn follow(&mut self, cluster: &Cluster) -> Result<Turn> {
         let (steps, mut taken) = mpsc::channel(STEPS_MAX);
+        let erasures = Arc::new((self.erasures.clone().into(), self.sources.clone()));
         let mut followers = select_all(self.sources.iter().enumerate().map(|(shard, source)| {
             let (archive, generation) = (self.archive.clone(), self.draft.generation().first);
             let follower = Follower {
@@ -256,7 +292,8 @@ impl Writer {
                 source: source.clone(),
                 generation,
                 shard,
-                erasures: self.erasures.iter().filter(|it| it.shard == shard).count() as u64,
+                clock: self.clock.clone(),
+                erasures: erasures.clone(),
                 steps: steps.clone(),
             };
             spawn(follower.run(self.draft.shards[shard].clone())).boxed()
@@ -269,47 +306,89 @@ impl Writer {
         let mut stopping = pin!(flushed.clone().fuse());
         let mut stopped = pin!(flushed.then(|()| sleep(CATCH_UP_TIME)));
         let mut goal = (!self.options.follows).then_some(self.began);
+        let (mut check, mut committed) = (self.check_after(Duration::ZERO), Instant::now());
         while !goal.is_some_and(|goal| self.draft.has_reached(goal)) {
             tokio::select! {
                 Some((shard, step)) = taken.recv() => {
                     match step {
                         Step::Stored(pack) => self.draft.add(pack),
                         Step::ScanEnded(end) => self.draft.end_scan(shard, end),
-                        Step::Erased(erasure) => self.erasures.push(erasure),
+                        Step::Erased(all) => self.erasures = all,
                         Step::Seen(moment) => seen[shard].push_back(moment),
                     }
                     while seen[shard].pop_front_if(|it| self.draft.reach(shard, *it)).is_some() {}
                 }
                 _ = ticks.tick() => {
-                    if self.draft.is_generation_due(self.options.keep, Time::now()) {
+                    if self.draft.is_generation_due(self.options.keep, self.clock.now()) {
                         return Ok(Turn::GenerationDue);
                     }
-                    let written = self.draft.written;
-                    let is_recent = (written..written + IDLE_TIME).contains(&Time::now());
-                    if !(self.draft.packs.is_empty() && is_recent) {
+                    if !self.draft.packs.is_empty() || committed.elapsed() >= IDLE_TIME {
+                        committed = Instant::now();
                         self.commit().await?;
                         self.report();
                     }
                 }
+                checked = &mut check => match checked? {
+                    (Some(loss), _) => return Ok(Turn::Damaged(loss)),
+                    (None, took) => {
+                        self.is_whole = true;
+                        check = self.check_after(CHECK_PAUSE_MIN.max(took * CHECK_DIVISOR));
+                    }
+                },
                 (ended, shard, _) = &mut followers => {
                     let error = ended.expect_err("a follower ends only by failing");
-                    return if transfer::is_compacted(&error) { Ok(Turn::Behind(shard)) } else { Err(error) };
+                    let is_behind = transfer::is_compacted(&error) || error.is::<Loaded>();
+                    return if is_behind { Ok(Turn::Behind(shard)) } else { Err(error) };
                 }
                 () = &mut stopping => match self.draft.has_reached(self.began) {
-                    true => goal = Some(Time::now().next()),
+                    true => goal = Some(self.clock.tick().next()),
                     false => return Ok(Turn::Interrupted),
                 },
                 () = &mut stopped => return Ok(Turn::Interrupted),
             }
         }
+        self.commit().await?;
+        let patience = if self.is_whole { LAST_CHECK_TIME } else { Duration::MAX };
+        if let Ok(checked) = timeout(patience, self.check_after(Duration::ZERO)).await
+            && let (Some(loss), _) = checked?
+        {
+            return Ok(Turn::Damaged(loss));
+        }
+        self.is_whole = true;
         Ok(Turn::Done)
+    }
+
+    /// Also returns how long the search took.
+    fn check_after(
+        &self,
+        pause: Duration,
+    ) -> BoxFuture<'static, Result<(Option<Error>, Duration)>> {
+        let (archive, stored) = (self.archive.clone(), self.stored.subscribe());
+        Box::pin(spawn(async move {
+            sleep(pause).await;
+            let began = Instant::now();
+            Ok((find_loss(&archive, stored).await?, began.elapsed()))
+        }))
+    }
+
+    fn begin_afresh(&mut self, loss: Error) -> Result<()> {
+        if !self.may_start_over() {
+            return Err(loss.context(format!("{} keeps losing objects", self.archive.place)));
+        }
+        (self.options.say)(format!("Beginning a new full copy, since {loss}."));
+        self.draft.begin_afresh();
+        Ok(())
+    }
+
+    fn may_start_over(&mut self) -> bool {
+        self.gaps += 1;
+        self.options.follows || self.gaps <= GAPS_MAX * self.sources.len()
     }
 
     async fn skip(&mut self, shard: usize) -> Result<()> {
         self.check_logs().await?;
-        self.gaps += 1;
         ensure!(
-            self.options.follows || self.gaps <= GAPS_MAX * self.sources.len(),
+            self.may_start_over(),
             "the cluster changes faster than the backup can follow; give it a faster link or disk, \
              or raise history_bytes"
         );
@@ -323,15 +402,13 @@ impl Writer {
     }
 
     async fn commit(&mut self) -> Result<()> {
-        // A place that was emptied would otherwise go on taking entries, and look fresh.
-        let (number, first) = (self.draft.number, self.draft.generation().first);
-        if number > first && number.is_multiple_of(ENTRIES_PER_CHECK) {
-            self.archive.entry(first).await?;
-        }
-        self.draft.written = Time::now();
-        if let Some(keep) = self.options.keep {
-            self.draft.forget_before(self.draft.written - keep);
-        }
+        self.draft.written = self.clock.now();
+        // An older copy goes only once this one is known to be there, and both clocks call it old.
+        match self.options.keep.filter(|_| self.is_whole && self.draft.is_generation_whole()) {
+            Some(Duration::ZERO) => self.draft.forget_before(Time(u64::MAX)),
+            Some(keep) => self.draft.forget_before(self.draft.written.min(Time::now()) - keep),
+            None => false,
+        };
         // An editor may be saving it just now.
         if let Ok(text) = tokio::fs::read_to_string(&self.config).await
             && text != self.config_text
@@ -347,39 +424,40 @@ impl Writer {
     }
 
     fn move_on(&mut self) {
-        let (through, oldest) = (self.draft.spans.end(), self.draft.oldest());
-        self.stored.send_replace(Some(Stored { through, oldest }));
+        let stored = Stored { entry: Arc::new(self.draft.clone()), reach: self.reach() };
+        self.stored.send_replace(Some(stored));
         self.bytes += self.draft.packs.iter().map(|it| it.bytes).sum::<u64>();
         self.draft.move_on();
     }
 
     fn report(&mut self) {
-        let end = self.draft.spans.end().filter(|_| self.draft.has_reached(self.began));
+        let end =
+            self.draft.spans.end().filter(|_| self.is_whole && self.draft.has_reached(self.began));
         let pause = if end.is_some() { FOLLOWING_REPORT_INTERVAL } else { REPORT_INTERVAL };
         if self.reported.1 != end.is_some() || self.reported.0.elapsed() >= pause {
             self.reported = (Instant::now(), end.is_some());
             let bytes = ByteSize(self.bytes);
-            (self.options.say)(match end.map(|it| it.elapsed().as_secs_f64()) {
+            (self.options.say)(match end.map(|it| self.clock.now().since(it).as_secs_f64()) {
                 Some(behind) => format!("Following, {behind:.1} s behind. Stored {bytes} so far."),
                 None => format!("Copying. Stored {bytes} so far."),
             });
         }
     }
 
-    fn note(&self, through: Option<Time>) -> BackupNote {
-        note(self.draft.backup, through, self.options.stale_after)
+    fn reach(&self) -> Option<(Time, Time)> {
+        let end = self.draft.spans.end().filter(|&end| self.is_whole && end >= self.began)?;
+        Some((end, end.min(self.clock.now()) + self.options.stale_after))
     }
 
     /// Tells the shards how far the backup reaches. One that does not hear shows it as stale.
     fn keep_noting(&self) -> impl Future<Output = Result<()>> + use<> {
         let (mut stored, sources) = (self.stored.subscribe(), self.sources.clone());
-        let (stale_after, place) = (self.options.stale_after, self.archive.place.to_string());
-        let backup = self.draft.backup;
+        let (backup, place) = (self.draft.backup, self.archive.place.to_string());
         let log_ids = Vec::from_iter(self.draft.shards.iter().map(|it| it.log_id));
         async move {
             loop {
                 stored.changed().await?;
-                let note = note(backup, stored.borrow().and_then(|it| it.through), stale_after);
+                let note = note(backup, stored.borrow().as_ref().and_then(|it| it.reach));
                 let told = join_all(sources.iter().map(|it| it.note_backup(note)));
                 let notes = timeout(WRITER_SILENCE, told).await.unwrap_or_default();
                 for (note, &log_id) in notes.into_iter().zip(&log_ids) {
@@ -397,7 +475,7 @@ impl Writer {
         let (say, mut pruned) = (self.options.say, 0);
         async move {
             loop {
-                let oldest = |it: &Option<Stored>| it.map_or(0, |it| it.oldest);
+                let oldest = |it: &Option<Stored>| it.as_ref().map_or(0, |it| it.entry.oldest());
                 let oldest = oldest(&*stored.wait_for(|it| oldest(it) > pruned).await?);
                 match prune(&archive, oldest).await {
                     Ok(()) => pruned = oldest,
@@ -411,7 +489,30 @@ impl Writer {
     }
 }
 
-fn is_lack_of_room(error: &anyhow::Error) -> bool {
+/// An object that a restore of the newest time needs, and that the place has lost. An outage can
+/// look like that, so it must show twice, while the newest entry is there.
+async fn find_loss(
+    archive: &Archive,
+    stored: watch::Receiver<Option<Stored>>,
+) -> Result<Option<Error>> {
+    let search = || async {
+        let newest = stored.borrow().clone().expect("a try begins by storing an entry").entry;
+        match archive.check_presence(&newest).await {
+            Err(loss) if loss.is::<Refusal>() => {
+                archive.check_writer(&newest).await?;
+                archive.entry(newest.number).await.map(|_| Some(loss))
+            }
+            checked => checked.map(|()| None),
+        }
+    };
+    if search().await?.is_none() {
+        return Ok(None);
+    }
+    sleep(RETRY_PAUSE).await;
+    search().await
+}
+
+fn is_lack_of_room(error: &Error) -> bool {
     let mut causes = error.chain().filter_map(|it| it.downcast_ref::<io::Error>());
     causes.any(|it| matches!(it.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
 }
@@ -420,9 +521,9 @@ fn is_of_another_log(note: BackupNote, log_id: u64) -> bool {
     log_id != 0 && note.log_id != log_id
 }
 
-/// Without `through`, it only asks for the log's id. The random one counts if the log has none.
-fn note(backup: Id, through: Option<Time>, stale_after: Duration) -> BackupNote {
-    let (through_ms, stale_ms) = through.map_or((0, 0), |it| (it.0, (it + stale_after).0));
+/// Without `reach`, it only asks for the log's id. The random one counts if the log has none.
+fn note(backup: Id, reach: Option<(Time, Time)>) -> BackupNote {
+    let (Time(through_ms), Time(stale_ms)) = reach.unwrap_or_default();
     let backup_id = u128::from_be_bytes(backup) as u64;
     BackupNote { log_id: rand::random_range(1..=u64::MAX), through_ms, stale_ms, backup_id }
 }

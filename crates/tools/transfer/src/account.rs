@@ -86,6 +86,13 @@ impl Erasures {
     }
 }
 
+impl Erasure {
+    /// Whether any key lies under both prefixes.
+    pub fn meets(&self, prefix: &[u8]) -> bool {
+        self.prefix.starts_with(prefix) || prefix.starts_with(&self.prefix)
+    }
+}
+
 /// The shard's parts from the number `from` on.
 async fn news(source: &Source, shard: usize, from: u64) -> Result<Vec<Erasure>> {
     let listed = source.list_erasures(from).await?;

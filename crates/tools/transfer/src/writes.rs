@@ -5,7 +5,7 @@ use bytes::Bytes;
 use etcd_proto::kv_client::KvClient;
 use etcd_proto::load_request::Step;
 use etcd_proto::loader_client::LoaderClient;
-use etcd_proto::{BackupNote, LoadRequest, PutRequest, TxnRequest};
+use etcd_proto::{BackupNote, LoadRequest, LoadResponse, PutRequest, TxnRequest};
 use paxos::ShardId;
 
 use crate::Source;
@@ -28,12 +28,18 @@ impl Source {
 
     /// Returns the note that the shard has afterwards.
     pub async fn note_backup(&self, note: BackupNote) -> Result<BackupNote> {
-        let shard = self.shard_number();
-        let call = |channel| async move {
-            let request = LoadRequest { shard, run: 0, step: Some(Step::Backup(note)) };
-            LoaderClient::new(channel).load(request).await
-        };
-        self.endpoints.call(call).await?.into_inner().backup.context("the answer has no note")
+        self.ask_loader(Some(Step::Backup(note))).await?.backup.context("the answer has no note")
+    }
+
+    /// Whether a load has filled the shard.
+    pub async fn was_loaded(&self) -> Result<bool> {
+        Ok(self.ask_loader(None).await?.state.is_some_and(|it| it.revision > 1))
+    }
+
+    async fn ask_loader(&self, step: Option<Step>) -> Result<LoadResponse> {
+        let request = LoadRequest { shard: self.shard_number(), run: 0, step };
+        let call = async |channel| LoaderClient::new(channel).load(request.clone()).await;
+        Ok(self.endpoints.call(call).await?.into_inner())
     }
 }
 

@@ -1,3 +1,4 @@
+mod faults;
 mod world;
 
 use std::path::Path;
@@ -8,8 +9,8 @@ use bytes::Bytes;
 use futures_util::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
+use transfer::{Erasure, Erasures};
 
-use crate::erasures::Erasure;
 use crate::key::Key;
 use crate::{Archive, Place, Plan, Time, verify};
 use world::{Records, World};
@@ -158,9 +159,11 @@ async fn an_erasure_holds_for_every_time_and_cannot_be_hidden() {
     let mut world = world_after(0, 300).await;
     let (archive, revision) = (world.archive.clone(), world.revision_at(0, world.now));
     let erasures = ["x", "1/"].map(|it| Erasure { id: 1, shard: 0, prefix: it.into(), revision });
-    archive.save_erasures(&erasures[..1], &mut world.draft).await.unwrap();
+    let first = |count| Erasures { done: erasures[..count].to_vec(), ..Default::default() };
+    archive.save_erasures(&first(1), &mut world.draft).await.unwrap();
     let older = objects(&archive).await.into_iter().find(|it| it.0 == "erasures").unwrap().1;
-    archive.save_erasures(&erasures, &mut world.draft).await.unwrap();
+    world.commit().await;
+    archive.save_erasures(&first(2), &mut world.draft).await.unwrap();
     world.commit().await;
     let (mut erased, mut spared) = (0, 0);
     for _ in 0..60 {
@@ -175,11 +178,15 @@ async fn an_erasure_holds_for_every_time_and_cannot_be_hidden() {
     assert!(erased > 0 && spared > 0);
 
     world.catch_up().await;
-    let refusal = async || restored(&archive, Some(world.now), "").await.err().unwrap().to_string();
+    let known = async || Plan::make(archive.clone(), None).await.unwrap().erasures.done;
     archive.store.put(&"erasures".into(), older.into()).await.unwrap();
-    assert!(refusal().await.contains("erasures is not what was written"));
+    assert!(known().await == erasures);
+    verify(archive.clone(), drop).await.unwrap();
+    let flaw = async || verify(archive.clone(), drop).await.err().unwrap().to_string();
+    archive.put("erasures", vec![1; 99]).await.unwrap();
+    assert!(known().await == erasures && flaw().await.contains("erasures is not what was written"));
     archive.store.delete(&"erasures".into()).await.unwrap();
-    assert!(refusal().await.contains("erasures is missing"));
+    assert!(known().await == erasures && flaw().await.contains("erasures is missing"));
 }
 
 /// `fixtures/README.md` says how it was made. It is never made again.

@@ -108,7 +108,7 @@ impl World {
     }
 
     /// Begins a large delete, or goes on with one.
-    fn delete_a_piece(&mut self, shard: usize) {
+    pub fn delete_a_piece(&mut self, shard: usize) {
         let (mod_revision, log) = (self.moment(shard).revision + 1, &mut self.logs[shard]);
         let delete = |key| KeyValue { key, mod_revision, ..Default::default() };
         let range = self.deleting[shard].take().unwrap_or_else(|| {
@@ -125,7 +125,7 @@ impl World {
     }
 
     /// It may delete a key that it has just put.
-    fn transact(&mut self, shard: usize) {
+    pub fn transact(&mut self, shard: usize) {
         let mod_revision = self.moment(shard).revision + 1;
         self.pages[shard] += u64::from(mod_revision % 8 == 2);
         let puts = self.rng.random_range(0..4);

@@ -33,7 +33,8 @@ pub struct Args {
     prefix: Option<String>,
     #[command(flatten)]
     guard: PrefixGuard,
-    /// Do not ask before overwriting or deleting records under the prefix, or using another cluster's
+    /// Do not ask before overwriting or deleting records under the prefix, using another cluster's, or
+    /// going on without erasures that the backup has lost
     #[arg(long, short)]
     yes: bool,
 }
@@ -43,7 +44,20 @@ pub async fn run(args: Args) -> Result<()> {
     let cluster = Cluster::load(&args.config)?;
     let mut plan = Plan::make(Archive::open(args.from, &args.key_file).await?, args.at).await?;
     plan.honour_erasures_of(&cluster).await?;
-    let erased = plan.erased_around(args.prefix.as_deref().unwrap_or_default().as_bytes());
+    if let Some(damage) = &plan.damage {
+        ensure!(
+            !plan.may_lack_erasures() || args.yes,
+            "nothing was changed: {damage}, and erasures after {} may be lost with it. Repeat those \
+             on this cluster with `blindlog erase`, and then add --yes",
+            plan.end()
+        );
+        say(format!("Going on without the backup's end, since {damage}."));
+    }
+    if args.at.is_some() {
+        say(format!("The backup ends at {}.", plan.end()));
+    }
+    let [erased, partly] =
+        plan.erased_around(args.prefix.as_deref().unwrap_or_default().as_bytes());
     match Vec::from_iter(erased).as_slice() {
         [] => {}
         [one] => {
@@ -51,14 +65,23 @@ pub async fn run(args: Args) -> Result<()> {
         }
         many => say(format!("Leaving out what was erased under {} prefixes.", many.len())),
     }
+    for prefix in partly {
+        say(format!(
+            "An erasure of {:?} was interrupted before it had begun in every shard. The other \
+             shards' records there are restored; `blindlog erase` removes them.",
+            String::from_utf8_lossy(&prefix)
+        ));
+    }
     let (time, origin) = (plan.time, plan.cluster);
     let Some(prefix) = args.prefix else {
         let missing = plan.clients_missing_in(&cluster, say).await?;
-        let (records, revision) = backup::restore_all(&plan, &cluster, say).await?;
+        let revision = plan.revision().await?;
+        let (records, next) = backup::restore_all(&mut plan, &cluster, say).await?;
         let records = counted(records as usize, "record");
         say(format!(
-            "Restored {records} of cluster {origin} as of {time}. The cluster is open to clients, \
-             at revision {revision}.\nBegin a new backup of it, in another place."
+            "Restored {records} of cluster {origin} as of {time}, at revision {revision}.\nThe cluster is \
+             open to clients. It goes on from revision {next}, which the old one cannot have reached.\n\
+             Begin a new backup of it, in another place."
         ));
         if !missing.is_empty() {
             say(format!(

@@ -301,7 +301,7 @@ fn two_lying_folders_are_named_and_change_nothing_that_is_salvaged() {
         assert!(report.contains(&format!("up to revision {}.", records.0)), "{index}: {report}");
         assert!(!report.contains("MISSING") && !report.contains('\x1b'), "{index}: {report}");
         let _dev = new.dev("");
-        assert_eq!(everything(&new), records, "{index}");
+        assert_eq!(everything(&new).1, records.1, "{index}");
     }
 
     plant(&site, &Lie::Contents(show_a_later_commit_without_its_opening));

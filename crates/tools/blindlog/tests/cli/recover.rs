@@ -110,7 +110,9 @@ fn salvage_a_trimmed_log(sharing: &str) {
     assert_refused(recover(&lost, &new, &[3, 5, 7]), "is not empty");
 
     let mut dev = new.dev("");
-    assert_eq!(everything(&new), before);
+    let (after, lost_revision) = (everything(&new), before.0.as_i64().unwrap() + 1_000_000_000);
+    assert_eq!(after.1, before.1);
+    assert_refused(new.etcdctl(&format!("get cold --rev {lost_revision}")), "compacted");
     new.etcdctl("put after salvage").unwrap();
     let before = everything(&new);
     dev.stop(Signal::TERM);

@@ -15,7 +15,7 @@ use etcd_proto::DeleteRangeRequest;
 use records::{LostVersion, Request};
 use trail::Ledger;
 
-use super::new_store::NewStore;
+use super::new_store::{ALL_HISTORY, NewStore};
 use crate::output::counted;
 
 pub const LIST_FILE: &str = "lost-records.txt";
@@ -60,9 +60,7 @@ impl Losses {
     pub fn remove_from(self, store: &mut NewStore) -> Result<()> {
         if self.trail_rows > 0 {
             let commands = Ledger::give_up_lost(&store.reader().snapshot())?;
-            let all_history =
-                records::Retention { age: Duration::MAX, bytes: u64::MAX, grows: false };
-            store.execute(commands.into_iter().map(Ok), all_history)?;
+            store.execute(commands.into_iter().map(Ok), ALL_HISTORY)?;
         }
         if self.records + self.old_versions == 0 {
             return Ok(());

@@ -208,7 +208,8 @@ fn explain_start(cluster: &Cluster, into: &Path, keepers: BTreeSet<&str>) {
          1. Correct the addresses in {into}/cluster.toml.\n\
          2. Make the bundles:  blindlog cert issue --all --config {into}/cluster.toml\n\
          3. Copy each to its machine, and data/NAME/ too for {keepers}. The other nodes start \
-         empty, and writes begin once the acceptors have their shares.",
+         empty, and writes begin once the acceptors have their shares.\n\
+         4. Begin a new backup, in another place.",
         into = into.display(),
         keepers = Vec::from_iter(keepers).join(", "),
     ));
@@ -268,6 +269,7 @@ fn salvage(
         fragments.complain(complaints);
         salvaged.losses = Losses::list(&store, list)?;
         salvaged.losses.remove_from(&mut store)?;
+        store.leave_old_revisions()?;
         branches.add_above_keys_of(&store, cluster)?;
         let dealing = store.dealing();
         return Ok((salvaged, (store.finish()?, dealing)));
@@ -375,7 +377,8 @@ fn verdict(salvaged: &Salvaged, remains: &Remains, lost: &Cluster) -> String {
     };
     lines.push(format!(
         "Cannot vouch for any write after revision {revision}. {condition} and yet be missing. \
-         Clients that hold a later revision must save again; the new cluster will reuse those numbers."
+         Clients that hold a later revision must save again. The new cluster uses none of the old \
+         numbers, and has no history."
     ));
     lines.join("\n")
 }

@@ -26,6 +26,8 @@ const REBUILT_BYTES: usize = 48 << 20;
 const STEP_BYTES: usize = 8 << 20;
 const STEP_COMMANDS: usize = 1024;
 
+pub const ALL_HISTORY: Retention = Retention { age: Duration::MAX, bytes: u64::MAX, grows: false };
+
 pub struct NewStore<'a> {
     cluster: &'a Cluster,
     shard: ShardId,
@@ -163,6 +165,14 @@ impl<'a> NewStore<'a> {
                 self.append(batch.proposal)?;
             }
         }
+    }
+
+    /// Clients may hold revisions of the lost cluster that are later than any which was salvaged.
+    pub fn leave_old_revisions(&mut self) -> Result<()> {
+        // A large delete that is under way ends first.
+        self.execute(std::iter::empty(), ALL_HISTORY)?;
+        let revision = transfer::unused_revision(records::revision(&self.reader().snapshot())?);
+        self.execute(std::iter::once(Ok(records::go_on_from(revision))), ALL_HISTORY)
     }
 
     /// Opens the folder again as its keeper will, and fails unless it is whole. Returns its end.

@@ -1,0 +1,103 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"blindlog/verify/cluster"
+)
+
+func TestARunWithTheClockAheadPrunesNothingAndStopsNoLaterRun(t *testing.T) {
+	t.Parallel()
+	s, v := startSite(t, cluster.Options{}), newVault(t)
+	s.admit(0, 1)
+	v.backUp(s).succeeds(upToDate)
+	at := quietMoment()
+	v.backUp(s, "--full").succeeds(upToDate)
+	v.withClock(48*time.Hour).backUp(s, "--keep=1day").succeeds(upToDate)
+	s.admit(1, 3)
+	v.backUp(s).succeeds(upToDate)
+	v.verify().succeeds("30 records")
+	v.restore(s, "--prefix=patient/0/", "--at", at).succeeds("10 unchanged")
+}
+
+func TestARunMakesUpForAnyObjectThatThePlaceHasLost(t *testing.T) {
+	t.Parallel()
+	s, v := startSite(t, cluster.Options{}), newVault(t)
+	s.admit(0, 3)
+	s.run("erase", "--prefix=patient/2/", "--yes", "--no-wait").succeeds("Erased")
+	v.backUp(s).succeeds(upToDate)
+	for _, pattern := range []string{"packs/*/*", "entries/*/*", "head", "erasures"} {
+		names, _ := filepath.Glob(filepath.Join(v.place, pattern))
+		must(t, os.Truncate(names[len(names)-1], 70))
+		v.backUp(s, "--keep=0s").succeeds(upToDate)
+		v.verify().succeeds("20 records")
+	}
+}
+
+func TestARestoredClusterUsesNoRevisionOfAnEarlierOne(t *testing.T) {
+	t.Parallel()
+	s, v := startSite(t, cluster.Options{}), newVault(t)
+	s.admit(0, 1)
+	v.backUp(s).succeeds(upToDate)
+	for range 2 {
+		lost := s.do(put("patient/0/0", 10))
+		s.loseAllData()
+		begunEmpty := newVault(t)
+		begunEmpty.backUp(s).succeeds(upToDate)
+		v.restore(s).succeeds("Restored")
+		if next := s.do(put("patient/0/0", 10)); next <= lost {
+			t.Fatalf("revision %d follows %d", next, lost)
+		}
+		if feed := <-s.client.Watch(t.Context(), "patient/0/0", clientv3.WithRev(lost+1)); !errors.Is(feed.Err(), rpctypes.ErrCompacted) {
+			t.Fatalf("a watch of the lost cluster got %d events, and %v", len(feed.Events), feed.Err())
+		}
+		begunEmpty.backUp(s).succeeds(upToDate)
+		begunEmpty.verify().succeeds("10 records")
+	}
+}
+
+// eraseIn is as much as an `erase` that is interrupted may have done.
+func (s site) eraseIn(shard uint64, prefix string) {
+	fields := protowire.AppendVarint(protowire.AppendTag(nil, 1, protowire.VarintType), shard)
+	fields = protowire.AppendString(protowire.AppendTag(fields, 3, protowire.BytesType), prefix)
+	request := &emptypb.Empty{}
+	request.ProtoReflect().SetUnknown(fields)
+	call(s.t, func(ctx context.Context) (any, error) {
+		return nil, s.client.ActiveConnection().Invoke(ctx, "/etcdserverpb.Eraser/Erase", request, &emptypb.Empty{})
+	})
+}
+
+func TestAnErasureCountsInExactlyTheShardsWhereItHasBegun(t *testing.T) {
+	t.Parallel()
+	s, v := startSite(t, cluster.Options{Shards: 2}), newVault(t)
+	for visit := range 40 {
+		s.do(put(fmt.Sprintf("patient/1/visit/%d/x", visit), 10))
+	}
+	v.backUp(s).succeeds(upToDate)
+	at := quietMoment()
+	s.eraseIn(1, "patient/1/")
+	// An erasure lasts a second, so this run usually ends first.
+	v.backUp(s).succeeds(upToDate)
+	s.run("erase", "--status", "--no-wait").says("interrupted")
+	right := s.records("")
+	v.restore(s, "--prefix=patient/", "--at", at, "--yes").succeeds("was interrupted")
+	requireSame(t, s.records(""), right, true)
+	s.Nodes.Kill()
+	s = startSite(t, cluster.Options{})
+	if said := v.restore(s, "--at", at).succeeds("was interrupted"); strings.Contains(said, "Leaving out") {
+		t.Fatal(said)
+	}
+	requireSame(t, s.records(""), right, true)
+}

@@ -54,6 +54,12 @@ struct Watch<'a> {
     began_behind: bool,
 }
 
+/// Among the changes of [one shard](Source::of_shard), one without a key stands for a revision that an
+/// erasure has emptied, and one with a range announces a large delete.
+pub fn changes_a_record(change: &KeyValue) -> bool {
+    !change.key.is_empty() && change.range_end.is_empty()
+}
+
 impl Source {
     /// All changes after a revision, in whole revisions and in order. It ends only by failing, as it
     /// does once the source has [another history](Self::check_history).
@@ -84,7 +90,7 @@ impl Source {
                     yield span;
                 }
             }
-            let mut watch = Watch::after(&source, revision);
+            let mut watch = Watch::between(&source, revision, i64::MAX);
             loop {
                 let batch = watch.next().await?;
                 yield vec![batch];
@@ -101,7 +107,7 @@ impl Source {
         let mut stretches = starts.map(move |after| {
             let (source, last) = (source.clone(), after + STRETCH_REVISIONS);
             let changes = async_stream::try_stream! {
-                let mut watch = Watch { last: Some(last), ..Watch::after(&source, after) };
+                let mut watch = Watch::between(&source, after, last);
                 while watch.reached < last {
                     yield watch.next().await?;
                 }
@@ -144,7 +150,7 @@ impl Source {
 
     /// The changes after one revision and up to another. It ends early once it has `bytes_max`.
     pub(crate) async fn span(&self, after: i64, last: i64, bytes_max: usize) -> Result<Vec<Batch>> {
-        let mut watch = Watch { last: self.shard.and(Some(last)), ..Watch::after(self, after) };
+        let mut watch = Watch::between(self, after, last);
         let (mut span, mut bytes) = (Vec::new(), 0);
         while watch.reached < last && bytes < bytes_max {
             let mut batch = watch.next().await?;
@@ -163,8 +169,14 @@ impl AsRef<[KeyValue]> for Batch {
 }
 
 impl<'a> Watch<'a> {
-    fn after(source: &'a Source, reached: i64) -> Self {
-        Self { source, reached, last: None, responses: None, began_behind: false }
+    fn between(source: &'a Source, reached: i64, last: i64) -> Self {
+        Self {
+            source,
+            reached,
+            last: source.shard.and(Some(last)),
+            responses: None,
+            began_behind: false,
+        }
     }
 
     async fn next(&mut self) -> Result<Batch> {

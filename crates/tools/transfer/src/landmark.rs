@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{KeyValue, Source, bytes_of, is_compacted};
+use crate::{KeyValue, Source, bytes_of, changes_a_record, is_compacted};
 
 /// It has the last revision, and earlier ones within these bounds.
 const REVISIONS_MAX: usize = 100;
@@ -88,7 +88,7 @@ impl Source {
         if !landmark.revisions.is_empty() {
             for change in self.replay(landmark.base(), landmark.revision).await? {
                 ensure!(
-                    change.key.is_empty() || landmark.has(&change),
+                    !changes_a_record(&change) || landmark.has(&change),
                     OtherHistory(change.mod_revision)
                 );
             }
@@ -96,8 +96,7 @@ impl Source {
         Ok(())
     }
 
-    /// The changes of which the source would make its landmark at `revision` now. One without a key
-    /// stands for a revision that an erasure has emptied.
+    /// The changes of which the source would make its landmark at `revision` now.
     pub async fn last_changes(&self, revision: i64) -> Result<Vec<KeyValue>> {
         self.replay((revision - REVISIONS_MAX as i64).max(1), revision).await
     }

@@ -22,6 +22,7 @@ mod writes;
 
 pub use self::trail::flush_trail;
 pub use account::{Erased, Erasure, Erasures};
+pub use changes::changes_a_record;
 pub use endpoints::Tls;
 pub use etcd_proto::load_state::Phase;
 pub use etcd_proto::{KeyValue, LoadState};

@@ -77,6 +77,17 @@ impl Source {
         cluster.shards().iter().map(|shard| Self::of_shard(cluster, shard)).collect()
     }
 
+    /// Each shard of a source that was [connected](Self::connect) to, if it can erase records. etcd and
+    /// blindlog 0.1.0 cannot.
+    pub async fn erasing_shards(&self) -> Result<Vec<Self>> {
+        match self.list_erasures(0).await {
+            Err(error) if has_code(&error, Code::Unimplemented) => return Ok(Vec::new()),
+            listed => listed.context("cannot list the source's erasures")?,
+        };
+        let count = self.ids.as_ref().map_or(1, |it| it.len() as u16);
+        Ok((0..count).map(|it| Self { shard: Some(ShardId(it)), ..self.clone() }).collect())
+    }
+
     /// Fetches only the records that have changed since `revision`.
     pub fn newer_than(&self, revision: i64) -> Self {
         Self { min_mod_revision: revision + 1, ..self.clone() }
@@ -89,10 +100,25 @@ impl Source {
 
     /// The first that can be read.
     pub async fn oldest_revision(&self) -> Result<i64> {
-        let (mut gone, mut kept) = (0, self.revision().await?);
+        self.first_readable(0, self.revision().await?, Bytes::new()).await
+    }
+
+    /// The last revision of the large delete whose pieces begin at `revision`, or of a later one.
+    pub async fn end_of_large_delete(&self, revision: i64) -> Result<i64> {
+        let all = RangeRequest { count_only: true, ..range(ZERO, ZERO, 0) };
+        // A read of the present waits until it is over.
+        let now = self.range(all).await?.header.context("the source's answer has no header")?;
+        self.first_readable(revision - 1, now.revision, ZERO).await
+    }
+
+    /// A revision after `gone` at which the keys up to `end` can be read, although not at the one before.
+    async fn first_readable(&self, mut gone: i64, mut kept: i64, end: Bytes) -> Result<i64> {
         while gone + 1 < kept {
             let middle = i64::midpoint(gone, kept);
-            match self.header(ZERO, middle).await {
+            match self
+                .range(RangeRequest { count_only: true, ..range(ZERO, end.clone(), middle) })
+                .await
+            {
                 Err(error) if is_compacted(&error) => gone = middle,
                 found => kept = found.map(|_| middle)?,
             }

@@ -4,6 +4,7 @@
 //! The source is only ever read.
 
 mod copy;
+mod erasures;
 mod one_log;
 mod opening;
 mod progress;
@@ -32,7 +33,7 @@ pub struct Args {
     /// The authority of the source's certificates. Without it, the source is read without TLS
     #[arg(long, value_name = "FILE")]
     cacert: Option<PathBuf>,
-    /// A certificate that may read every key of the source
+    /// A certificate that may read every key of the source, and list the erasures of a blindlog
     #[arg(long, value_name = "FILE", requires_all = ["key", "cacert"])]
     cert: Option<PathBuf>,
     /// That certificate's key
@@ -54,6 +55,8 @@ pub struct Args {
 
 struct Import {
     source: Source,
+    /// Empty if the source cannot erase.
+    erasing_shards: Vec<Source>,
     target: Target,
     /// Names the source in the target's state.
     origin: String,
@@ -84,7 +87,10 @@ pub async fn run(args: Args) -> Result<()> {
     );
     let flag = if args.drop_leases { " with --drop-leases" } else { "" };
     let origin = format!("import from cluster {id:016x}{flag}");
-    let import = Import { source, target, origin, drops_leases: args.drop_leases };
+    let erasing_shards = source.erasing_shards().await?;
+    // Only a watch of one named shard passes erasures, and is told of large deletes.
+    let source = if let [only] = &erasing_shards[..] { only.clone() } else { source };
+    let import = Import { source, erasing_shards, target, origin, drops_leases: args.drop_leases };
 
     let copied = match import.finish_opening(&cluster).await? {
         Some(copied) => copied,
@@ -128,7 +134,8 @@ async fn until_status_agrees(config: &Path) -> Result<()> {
 impl Import {
     /// What the new cluster is to have for a row of the source.
     fn copy_of(&self, theirs: KeyValue) -> KeyValue {
-        if self.drops_leases { KeyValue { lease: 0, ..theirs } } else { theirs }
+        let lease = if self.drops_leases { 0 } else { theirs.lease };
+        KeyValue { lease, written_before: 0, ..theirs }
     }
 
     fn copies_of(&self, theirs: Vec<KeyValue>) -> Vec<KeyValue> {

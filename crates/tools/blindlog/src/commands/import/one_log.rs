@@ -8,7 +8,9 @@ use bytes::Bytes;
 use futures_util::TryStreamExt;
 use futures_util::future::try_join_all;
 use tokio::sync::watch;
-use transfer::{KeyValue, Landmark, Load, OtherHistory, Phase, is_compacted};
+use transfer::{
+    Erasures, KeyValue, Landmark, Load, OtherHistory, Phase, changes_a_record, is_compacted,
+};
 
 use super::Import;
 use super::progress::Progress;
@@ -27,11 +29,27 @@ impl Import {
         &self,
         switch_over: &mut SwitchOver,
     ) -> Result<(Load, Revisions)> {
-        for sixteenths in SIXTEENTHS_LEFT_OUT {
-            match self.attempt(sixteenths, switch_over).await {
-                Err(error) if is_compacted(&error) => {
-                    say("The source has compacted revisions that were still to be copied.")
+        let mut overtaken = 0;
+        while let Some(&sixteenths) = SIXTEENTHS_LEFT_OUT.get(overtaken) {
+            let erasures = self.erasures().await?;
+            let outcome = tokio::select! {
+                outcome = self.attempt(sixteenths, &erasures, switch_over) => outcome,
+                erased = self.until_erased(erasures.clone()) => {
+                    erased?;
+                    continue;
                 }
+            };
+            match outcome {
+                Err(error) if is_compacted(&error) => {
+                    say("The source has compacted revisions that were still to be copied.");
+                    overtaken += 1;
+                }
+                // An erasure makes the two sides differ.
+                Err(_)
+                    if self
+                        .erasures()
+                        .await
+                        .is_ok_and(|now| now.done.len() > erasures.done.len()) => {}
                 outcome => return outcome,
             }
         }
@@ -44,9 +62,10 @@ impl Import {
     async fn attempt(
         &self,
         sixteenths: i64,
+        erasures: &Erasures,
         switch_over: &mut SwitchOver,
     ) -> Result<(Load, Revisions)> {
-        let (load, revision) = self.prepare(sixteenths).await?;
+        let (load, revision) = self.prepare(sixteenths, erasures).await?;
         let landmark = self.landmark_at(revision).await?;
         let reached = watch::Sender::new(revision);
         let until_reached =
@@ -82,8 +101,15 @@ impl Import {
     }
 
     /// Gives the target the records of one revision, unless it has those of one that can be followed.
-    async fn prepare(&self, sixteenths: i64) -> Result<(Load, i64)> {
+    async fn prepare(&self, sixteenths: i64, erasures: &Erasures) -> Result<(Load, i64)> {
         let mut load = self.target.begin(&self.origin).await?;
+        if !self.has_inherited(erasures).await? {
+            if self.target.states().await?.iter().any(|it| it.newest > 0) {
+                say("The source has erased records since they were copied. Copying it again.");
+            }
+            load.clear().await?;
+            load = self.target.begin(&self.origin).await?;
+        }
         let states = self.target.states().await?;
         let mut newest = states.iter().map(|it| it.newest.max(it.revision)).fold(1, i64::max);
         ensure!(
@@ -99,12 +125,20 @@ impl Import {
             {
                 say(format!("Resuming at revision {revision}."));
                 load.advance_all(revision).await?;
+                // The run before may have ended just as it had passed a large delete.
+                if !self.erasing_shards.is_empty() && revision > 1 {
+                    match self.source.count(revision - 1).await {
+                        Err(error) if is_compacted(&error) => load.compact(revision).await?,
+                        counted => _ = counted?,
+                    }
+                }
                 return Ok((load, revision));
             }
             say("What was copied is too old to be brought up to date. Removing it.");
             load.clear().await?;
             (load, newest) = (self.target.begin(&self.origin).await?, 1);
         }
+        load.inherit(erasures).await?;
         let oldest = self.source.oldest_revision().await?;
         let base = newest.max(oldest + (self.source.revision().await? - oldest) * sixteenths / 16);
         say(format!("Copying the records of revision {base}, where the history will begin."));
@@ -123,11 +157,27 @@ impl Import {
         say(format!("Following the source's changes. It is at revision {goal}."));
         let (mut changes, mut progress) =
             (self.source.changes(first), Progress::new("changes copied"));
+        // The target would show a part of a large delete, so its history begins at the end of the last.
+        let mut delete_ends_at = None;
         loop {
-            let changes = changes.try_next().await?.context("the source's changes ended")?;
+            let mut changes = changes.try_next().await?.context("the source's changes ended")?;
             let revision = changes[changes.len() - 1].mod_revision;
+            if let Some(delete) = changes.iter().rfind(|it| !it.range_end.is_empty()) {
+                delete_ends_at = delete_ends_at
+                    .max(Some(self.source.end_of_large_delete(delete.mod_revision).await?));
+            }
+            changes.retain(changes_a_record);
             progress.count(&changes);
             load.add_changes(self.copies_of(changes)).await?;
+            if let Some(end) = delete_ends_at.take_if(|end| *end <= revision) {
+                say(format!(
+                    "A large delete ends at revision {end}, so the history will begin there."
+                ));
+                load.advance_all(end).await?;
+                load.compact(end).await?;
+            } else if delete_ends_at.is_some() {
+                continue;
+            }
             load.advance_all(revision).await?;
             let remark = || format!("; at revision {revision}");
             if (reached.send_replace(revision) + 1..=revision).contains(&goal) {
@@ -141,7 +191,9 @@ impl Import {
     async fn landmark_at(&self, revision: i64) -> Result<Landmark> {
         let changes = self.source.last_changes(revision).await?;
         let last = &changes[changes.len().saturating_sub(RECORDS_CHECKED_AGAIN)..];
-        let by_key = BTreeMap::from_iter(last.iter().map(|it| (&it.key, it)));
+        let by_key = BTreeMap::from_iter(
+            last.iter().filter(|it| changes_a_record(it)).map(|it| (&it.key, it)),
+        );
         let check = async |theirs: KeyValue| {
             let end = [&theirs.key, &[0][..]].concat().into();
             let is_same =
@@ -152,8 +204,7 @@ impl Import {
             ensure!(is_same, OtherHistory(theirs.mod_revision));
             Ok(())
         };
-        try_join_all(by_key.into_values().filter(|it| !it.key.is_empty()).cloned().map(check))
-            .await?;
+        try_join_all(by_key.into_values().cloned().map(check)).await?;
         let mut landmark = Landmark::from(revision);
         landmark.pass(&changes);
         Ok(landmark)

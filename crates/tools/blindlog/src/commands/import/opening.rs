@@ -36,7 +36,11 @@ impl Import {
                     .await
                     .context("cannot list the source's leases; see --drop-leases")?,
             };
-            if self.source.shard_revisions().await? == copied {
+            let erasures = self.erasures().await?;
+            // A copy without history has only what the source has now.
+            let lacks_erased = has_shards || self.has_inherited(&erasures).await?;
+            if lacks_erased && self.source.shard_revisions().await? == copied {
+                load.inherit(&erasures).await?;
                 load.grant(leases).await?;
                 return load.finish().await.map(|()| copied);
             }

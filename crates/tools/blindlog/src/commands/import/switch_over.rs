@@ -21,7 +21,8 @@ pub type Revisions = BTreeMap<u64, i64>;
 
 pub struct SwitchOver {
     is_allowed: bool,
-    /// With nobody to ask, a source that has stayed at these through the whole run has been stopped.
+    /// A source that is still at these has been stopped: the operator has said so, or there is nobody to
+    /// ask and it has not changed in the whole run.
     stopped_at: Option<Revisions>,
     /// Reads stdin until `yes` or its end. It outlives an attempt that is given up.
     answer: Option<JoinHandle<bool>>,
@@ -50,6 +51,7 @@ impl SwitchOver {
             };
             tokio::time::sleep(QUIET).await;
             if source.shard_revisions().await? == before {
+                self.stopped_at = Some(before.clone());
                 return Ok(before);
             }
             say("The source is being written to, so the new cluster stays closed.");

@@ -242,7 +242,7 @@ impl Connection {
                 Box::pin(Election::new(self.clone(), metadata).answer(method, message)).await
             }
             Method::Cluster(question) => {
-                Box::pin(self.describe(question, message, &metadata.user)).await
+                Box::pin(self.describe(question, message, &metadata)).await
             }
         }
     }
@@ -345,10 +345,10 @@ impl Connection {
 
     /// What tools ask over and over, and shows no key, is recorded only if it is denied.
     async fn describe(
-        &self,
+        self: &Arc<Self>,
         question: Question,
         message: Bytes,
-        user: &User,
+        metadata @ Metadata { user, .. }: &Metadata,
     ) -> Result<Answer, Status> {
         use etcd_proto::load_request::Step;
         let method = match question {
@@ -375,19 +375,19 @@ impl Connection {
             },
             _ => None,
         };
-        let answer = self.answer_question(question, message, user).await;
+        let answer = self.answer_question(question, message, metadata).await;
         let Some(mut entry) = entry else { return self.audit_denial(&method, user, answer) };
         entry.end(audit::ending(&answer));
         answer
     }
 
     async fn answer_question(
-        &self,
+        self: &Arc<Self>,
         question: Question,
         message: Bytes,
-        user: &User,
+        metadata @ Metadata { user, .. }: &Metadata,
     ) -> Result<Answer, Status> {
-        let Self { api, caller, quota, .. } = self;
+        let Self { api, caller, quota, .. } = &**self;
         match question {
             Question::MemberList => {
                 api.host.confirm_rights().await.map_err(errors::refused)?;
@@ -398,7 +398,7 @@ impl Connection {
                 let alarms = api.alarm(decode(message)?, quota).await;
                 api.gate.check_again(caller, Need::Admission).and(alarms)
             }
-            Question::Lease(method) => self.lease(method, message, user).await,
+            Question::Lease(method) => self.lease(method, message, metadata).await,
             Question::Load => {
                 let request: etcd_proto::LoadRequest = decode(message)?;
                 api.administer(request.shard, caller, quota).await?.load(request).await

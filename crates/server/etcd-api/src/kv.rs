@@ -136,7 +136,7 @@ impl Api {
                 None => room = Some(quota.tiny_responses.take(limit.bytes()).await?),
             }
         }
-        let (mut surveys, mut ids) = (0, terms.ids);
+        let (mut surveys, mut ids, mut gone) = (0, terms.ids, Vec::new());
         let is_delete = matches!(request, Request::DeleteRange(_));
         loop {
             let seal = |request: Request| {
@@ -181,8 +181,11 @@ impl Api {
                 Some(Err(Rejection::IdReused)) if ids.len() > 1 => ids = &ids[1..],
                 Some(Err(Rejection::LeaseNotCopied(id))) => {
                     request = Request::decode(command.body()).map_err(errors::rejected)?;
-                    if !Box::pin(self.copy_leases(shard, quota.client, &request, id)).await? {
-                        return Ok(Err(Rejection::LeaseNotFound));
+                    let (at, write) = ((shard, quota.client), (&request, ids.first()));
+                    if let Err(answer) =
+                        Box::pin(self.copy_leases(at, write, id, &mut gone)).await?
+                    {
+                        return Ok(Err(answer));
                     }
                 }
                 Some(Err(Rejection::Deleting)) => self.pause_for_deletion().await?,

@@ -127,8 +127,8 @@ pub async fn serve(
     let threads = tokio::runtime::Handle::current().metrics().num_workers();
     let reactors = Reactors::start("clients", threads, gather)?;
     api.clone().answer_other_keepers(reactors.clone());
-    let others = api.cluster.shards().iter().filter(|it| it.id != records::leases::HOME);
-    let _settling = JoinSet::from_iter(others.map(|it| api.clone().settle_copies(it.id)));
+    let shards = api.cluster.shards().iter();
+    let _settling = JoinSet::from_iter(shards.map(|it| api.clone().settle_leases(it.id)));
     let mut port = Arrivals::open(api.clone()).await?;
     let scribe = audit::Scribe::start(api.host.clone(), api.flushes.clone());
     let mut connections = JoinSet::new();

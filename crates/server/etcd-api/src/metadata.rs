@@ -8,8 +8,9 @@ use tokio::time::Instant;
 use tonic::Status;
 
 use crate::audit::User;
-use crate::grpc;
+use crate::connection::Connection;
 use crate::watch::Library;
+use crate::{errors, grpc};
 
 const REQUEST_ID: &str = "blindlog-request-id";
 const SHARD: &str = "blindlog-shard";
@@ -75,8 +76,19 @@ impl Metadata {
         }
     }
 
-    pub fn without_id(self) -> Self {
-        Self { id: Ok(None), ..self }
+    /// For a write of the Lease, Lock or Election service.
+    pub(crate) fn id_of_call(
+        &self,
+        Connection { caller, quota, .. }: &Connection,
+        method: &str,
+        request: &impl prost::Message,
+    ) -> Result<Option<RequestId>, Status> {
+        let Some(id) = self.id.as_ref().map_err(|&it| errors::rejected(it))? else {
+            return Ok(None);
+        };
+        let client = (caller.proof.cert.bearer.name(), quota.client);
+        let call = [method.as_bytes(), &request.encode_to_vec()].concat();
+        RequestId::of_call(client, id.as_bytes(), &call).map(Some).map_err(errors::rejected)
     }
 
     /// The forms of a write's id, if it has one. Each is tried if the one before is said to be

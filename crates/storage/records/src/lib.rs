@@ -175,7 +175,13 @@ impl Records {
 
     fn leasing<'a>(&'a self, tx: &'a mut Transaction) -> Leasing<'a> {
         let history_age = *self.history_age.lock();
-        Leasing { tx, clock: &self.lease_clock, pace: &self.pace, history_age }
+        Leasing {
+            tx,
+            clock: &self.lease_clock,
+            pace: &self.pace,
+            history_age,
+            is_upgraded: &*self.is_upgraded,
+        }
     }
 
     /// The deletes that no command is waiting for.

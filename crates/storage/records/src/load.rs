@@ -48,6 +48,7 @@ struct Loading<'a> {
     history_age: Duration,
     lease_clock: &'a LeaseClock,
     trail: &'a trail::Ledger,
+    is_upgraded: bool,
 }
 
 pub(crate) fn execute(
@@ -77,8 +78,15 @@ pub(crate) fn execute(
         if decode(tx.under_open(&[LOAD])?)?.phase != stored.phase {
             return Err(Rejection::Unfinished.into());
         }
-        let mut loading =
-            Loading { tx, counters, state: state.clone(), history_age, lease_clock, trail };
+        let mut loading = Loading {
+            tx,
+            counters,
+            state: state.clone(),
+            history_age,
+            lease_clock,
+            trail,
+            is_upgraded,
+        };
         loading.take(request.run, step)?;
         if counters.is_loading || loading.counters.is_loading {
             loading.counters.save(loading.tx);
@@ -116,7 +124,13 @@ impl Loading<'_> {
                 if it.leases.len() <= LOAD_ROWS_MAX =>
             {
                 for lease in it.leases {
-                    leases::load(self.tx, self.lease_clock, lease.id, Some(lease.ttl))?;
+                    leases::load(
+                        self.tx,
+                        self.lease_clock,
+                        self.is_upgraded,
+                        lease.id,
+                        Some(lease.ttl),
+                    )?;
                 }
             }
             (Step::Trail(it), Phase::Records | Phase::Changes)
@@ -252,7 +266,7 @@ impl Loading<'_> {
         let facts = Facts { create_revision, version, value_bytes: value.len() as u32, lease };
         let facts = (version > 0).then_some(facts);
         if lease != 0 {
-            leases::load(self.tx, self.lease_clock, lease, None)?;
+            leases::load(self.tx, self.lease_clock, self.is_upgraded, lease, None)?;
         }
         leases::reattach(self.tx, &key, latest.facts, facts)?;
         self.state.records += i64::from(facts.is_some()) - i64::from(latest.facts.is_some());

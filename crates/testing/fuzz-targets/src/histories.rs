@@ -110,9 +110,10 @@ fn command(kind: u8, key: u8, number: u8) -> Bytes {
         _ => {
             let by = Actor::Administrator;
             match kind {
-                11 | 12 => Call::Grant { id, ttl: 2, owner: "ada".into() }.encode(&mut command),
+                11 | 12 => Call::Grant { id, ttl: 2, owner: "ada".into(), takes_any_id: false }
+                    .encode(&mut command),
                 13 => Call::Renew { ids: vec![id], by }.encode(&mut command),
-                14 => Call::Revoke { id, by }.encode(&mut command),
+                14 => Call::Revoke { id, by, revoker: "ada".into() }.encode(&mut command),
                 _ => {
                     let request = EraseRequest { id: number.into(), prefix, ..Default::default() };
                     records::erase_command(&request, &mut command)

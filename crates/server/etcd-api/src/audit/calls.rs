@@ -48,7 +48,7 @@ impl User {
         )))
     }
 
-    pub(super) fn call<'a>(
+    pub fn call<'a>(
         &'a self,
         method: &'a str,
         from: SocketAddr,

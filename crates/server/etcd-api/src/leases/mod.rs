@@ -1,30 +1,36 @@
 //! etcd's Lease service. Each call is a command to the leases' home. `records/leases` has the rules.
 
-mod copies;
 mod renewals;
+mod revoker;
+mod shards;
 
+use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
 use etcd_proto::{LeaseGrantRequest, LeaseGrantResponse, LeaseRevokeRequest, LeaseRevokeResponse};
 use etcd_proto::{LeaseLeasesResponse, LeaseStatus, ResponseHeader};
 use etcd_proto::{LeaseTimeToLiveRequest, LeaseTimeToLiveResponse, RangeRequest};
-use futures_util::future::try_join_all;
 use keeper_server::Command;
 use paxos::ShardId;
-use records::leases::{Actor, Call, HOME, Reply, Standing};
-use records::{Rejection, Request, WRITE_RESPONSE_BYTES_MAX};
-use store::ClientId;
+use records::leases::steps::{self, Stop};
+use records::leases::{Actor, Call, HOME, Reply};
+use records::{Rejection, Request, RequestId, WRITE_RESPONSE_BYTES_MAX};
 use tonic::Status;
-use trail::{Action, Ending, Keys, Touch};
+use trail::{Action, Ending, Entry, Keys, Touch, Touches};
 
-use crate::answer::{Answer, Outcome};
+use crate::answer::Answer;
 use crate::audit::User;
 use crate::connection::Connection;
 use crate::grpc::decode;
+use crate::metadata::Metadata;
 use crate::rights::Need;
 use crate::{Api, errors};
+use revoker::Revoker;
+use shards::Courier;
 
+/// Outlasts a failover of a shard that has keys of a revoked lease.
+const ENDING_TRIES: usize = 20;
 const AUDITED_AT_ONCE: usize = 1024;
 /// The other 52 hold the microseconds up to the year 2112.
 const ID_RANDOM_BITS: u32 = 11;
@@ -39,45 +45,78 @@ pub enum LeaseMethod {
 
 impl Connection {
     pub async fn lease(
-        &self,
+        self: &Arc<Self>,
         method: LeaseMethod,
         message: Bytes,
-        user: &User,
+        metadata: &Metadata,
     ) -> Result<Answer, Status> {
         match method {
-            LeaseMethod::Grant => Ok(Answer::of(&self.grant(decode(message)?).await?)),
-            LeaseMethod::Revoke => self.revoke(decode(message)?, user).await,
-            LeaseMethod::TimeToLive => self.time_to_live(decode(message)?, user).await,
+            LeaseMethod::Grant => {
+                let request = decode(message)?;
+                let id = metadata.id_of_call(self, "LeaseGrant", &request)?;
+                Ok(Answer::of(&self.grant(request, id).await?))
+            }
+            LeaseMethod::Revoke => {
+                let request: LeaseRevokeRequest = decode(message)?;
+                let id = metadata.id_of_call(self, "LeaseRevoke", &request)?;
+                let room = self.quota.call(0).ok_or_else(errors::busy)?;
+                let revoke = self.clone().revoke(
+                    request.id,
+                    id,
+                    Revoker::encode(&self.caller, &metadata.user),
+                );
+                // Only the reply tells the audit trail which keys went, so it must outlive the call.
+                let revoking = tokio::spawn(async { (revoke.await, room).0 });
+                revoking.await.unwrap_or_else(|_| Err(errors::unknown_outcome()))
+            }
+            LeaseMethod::TimeToLive => self.time_to_live(decode(message)?, &metadata.user).await,
             LeaseMethod::Leases => self.list().await,
         }
     }
 
-    pub async fn grant(&self, request: LeaseGrantRequest) -> Result<LeaseGrantResponse, Status> {
-        let name = self.caller.proof.cert.bearer.name();
-        let (id, reply) = loop {
-            let id = if request.id == 0 { new_id() } else { request.id };
-            let grant = |_| Call::Grant { id, ttl: request.ttl, owner: name.to_owned() };
-            match self.at_home(Need::Lease, grant).await {
-                Err(error) if request.id == 0 && errors::is(&error, Rejection::LeaseExists) => {}
-                reply => break (id, reply?),
+    pub async fn grant(
+        &self,
+        LeaseGrantRequest { id, ttl }: LeaseGrantRequest,
+        request_id: Option<RequestId>,
+    ) -> Result<LeaseGrantResponse, Status> {
+        let (owner, takes_any_id) = (self.caller.proof.cert.bearer.name(), id == 0);
+        let id = if takes_any_id { new_id() } else { id };
+        let grant = |_| Call::Grant { id, ttl, owner: owner.to_owned(), takes_any_id };
+        let reply = loop {
+            match self.at_home(Need::Lease, request_id, grant).await {
+                Err(error) if errors::is_deleting(&error) => self.api.pause_for_deletion().await?,
+                reply => break reply?,
             }
         };
-        let ttl = reply.leases.first().ok_or_else(errors::unknown_outcome)?.ttl;
-        Ok(LeaseGrantResponse { header: header(&reply), id, ttl })
+        let lease = reply.leases.first().ok_or_else(errors::unknown_outcome)?;
+        Ok(LeaseGrantResponse { header: header(&reply), id: lease.id, ttl: lease.ttl })
     }
 
     async fn revoke(
-        &self,
-        LeaseRevokeRequest { id }: LeaseRevokeRequest,
-        user: &User,
+        self: Arc<Self>,
+        id: i64,
+        request_id: Option<RequestId>,
+        revoker: Bytes,
     ) -> Result<Answer, Status> {
-        let reply = self.at_home(Need::Lease, |by| Call::Revoke { id, by }).await?;
-        self.audit_keys("LeaseRevoke", user, Action::Delete, &reply.keys);
-        let copies = reply.leases.iter().flat_map(|it| self.api.shards_with_copies(it));
-        let ends = copies.map(|shard| self.api.clone().end_copy(shard, self.quota.client, id));
-        let elsewhere = try_join_all(ends).await.map_err(|_| errors::unknown_outcome())?;
-        self.audit_keys("LeaseRevoke", user, Action::Delete, &elsewhere.concat());
-        Ok(Answer::of(&LeaseRevokeResponse { header: header(&reply) }))
+        let revoke = |by| Call::Revoke { id, by, revoker: revoker.clone() };
+        let reply = self.at_home(Need::Lease, request_id, revoke).await?;
+        for _ in 0..ENDING_TRIES {
+            match steps::finish_revoke(&self.courier(), &reply, &revoker).await {
+                Ok(revision) => {
+                    let header = Some(ResponseHeader { revision, ..Default::default() });
+                    return Ok(Answer::of(&LeaseRevokeResponse { header }));
+                }
+                Err(Stop::Rejected(it @ Rejection::LeaseNotFound)) => {
+                    return Err(errors::rejected(it));
+                }
+                Err(_) => tokio::time::sleep(shards::INTERVAL).await,
+            }
+        }
+        Err(errors::unknown_outcome())
+    }
+
+    pub fn courier(&self) -> Courier<'_> {
+        Courier { api: &self.api, client: self.quota.client }
     }
 
     async fn time_to_live(
@@ -90,20 +129,19 @@ impl Connection {
             true => Some(quota.write_responses.take(WRITE_RESPONSE_BYTES_MAX).await?),
             false => None,
         };
-        let mut reply = self.at_home(Need::Admission, |_| Call::Inspect { id, with_keys }).await?;
-        let lease = reply.leases.pop();
-        for shard in
-            lease.as_ref().filter(|_| with_keys).map_or(Vec::new(), |it| api.shards_with_copies(it))
-        {
-            let copy =
-                api.call_leases(shard, quota.client, Call::Inspect { id, with_keys }).await?;
-            reply.keys.extend(copy.map_err(errors::rejected)?.keys);
+        let inspect = Call::Inspect { id, with_keys };
+        let mut reply = self.at_home(Need::Admission, None, |_| inspect.clone()).await?;
+        let (lease, courier) = (reply.leases.pop(), self.courier());
+        let listed = lease.as_ref().filter(|_| with_keys);
+        for shard in listed.map_or(Vec::new(), |it| steps::with_copies(&courier, &it.copies)) {
+            let copy = courier.call_once(shard, None, inspect.clone()).await?;
+            reply.add_keys_of(copy.map_err(errors::rejected)?);
         }
         reply.keys.retain(|key| {
             let read = Request::Range(RangeRequest { key: key.clone(), ..Default::default() });
-            !api.gate.denies(caller, Need::Request(&read))
+            lease.is_some() && !api.gate.denies(caller, Need::Request(&read))
         });
-        self.audit_keys("LeaseTimeToLive", user, Action::Read, &reply.keys);
+        audit_keys(Action::Read, &reply.keys, |it| self.audit("LeaseTimeToLive", user, it));
         let (ttl, granted_ttl) = lease.map_or((-1, 0), |it| (it.left(), it.ttl));
         let (header, keys) = (header(&reply), reply.keys);
         Ok(Answer {
@@ -114,30 +152,29 @@ impl Connection {
 
     async fn list(&self) -> Result<Answer, Status> {
         let room = Some(self.quota.write_responses.take(WRITE_RESPONSE_BYTES_MAX).await?);
-        let mut reply = self.at_home(Need::Admission, |_| Call::List).await?;
+        let mut reply = self.at_home(Need::Admission, None, |_| Call::List).await?;
         reply.leases.sort_by_key(|it| it.left_ms);
         let leases = reply.leases.iter().map(|it| LeaseStatus { id: it.id }).collect();
         Ok(Answer { room, ..Answer::of(&LeaseLeasesResponse { header: header(&reply), leases }) })
     }
 
-    /// These keys are known only from the answer.
-    fn audit_keys(&self, method: &str, user: &User, action: Action, keys: &[Bytes]) {
-        for keys in keys.chunks(AUDITED_AT_ONCE) {
-            let touches = keys.iter().map(|key| Touch::new(action, Keys::of(key, &[])));
-            self.audit(method, user, touches).end(Ending::of(trail::Outcome::Ok));
-        }
-    }
-
     /// Like a write, the call takes effect only under the rights that the log has at that point.
-    async fn at_home(&self, need: Need<'_>, call: impl Fn(Actor) -> Call) -> Result<Reply, Status> {
+    async fn at_home(
+        &self,
+        need: Need<'_>,
+        id: Option<RequestId>,
+        call: impl Fn(Actor) -> Call,
+    ) -> Result<Reply, Status> {
         let Self { api, caller, quota, .. } = self;
         let mut permit = api.gate.check(caller, need).await?;
+        // A leader of 0.2.0 cannot repeat the answer to a lease's command.
+        let id = id.filter(|_| api.is_upgraded());
         loop {
             let actor = match api.gate.denies(caller, Need::Administration) {
                 true => Actor::Client(caller.proof.cert.bearer.name().to_owned()),
                 false => Actor::Administrator,
             };
-            let encode = |body: &mut _| call(actor).encode(body);
+            let encode = |body: &mut _| encode(id.as_ref(), call(actor), body);
             // On a turn of its own, so that no renewal waits behind its connection's writes.
             let command =
                 Command::on_connection(!quota.number, quota.client, permit.version, encode);
@@ -150,17 +187,6 @@ impl Connection {
 }
 
 impl Api {
-    fn shards_with_copies(&self, lease: &Standing) -> Vec<ShardId> {
-        let others = self.cluster.shards().iter().map(|it| it.id).filter(|&it| it != HOME);
-        lease.copies.clone().unwrap_or_else(|| others.collect())
-    }
-
-    /// For a call that needs no rights. It takes of the `client`'s share.
-    async fn call_leases(&self, shard: ShardId, client: ClientId, call: Call) -> Outcome<Reply> {
-        let command = Command::new(client, u64::MAX, |body| call.encode(body));
-        Ok(self.execute_for_leases(shard, &command).await?.expect("no version is later"))
-    }
-
     /// `None` if the command's rights are outdated.
     async fn execute_for_leases(
         &self,
@@ -174,6 +200,19 @@ impl Api {
             }
         }
         Ok(None)
+    }
+}
+
+fn encode(id: Option<&RequestId>, call: Call, command: &mut Vec<u8>) {
+    id.inspect(|it| it.encode(command));
+    call.encode(command);
+}
+
+/// These keys are known only from the answer.
+fn audit_keys<'a, 'b>(action: Action, keys: &'a [Bytes], begin: impl Fn(Touches<'a>) -> Entry<'b>) {
+    for keys in keys.chunks(AUDITED_AT_ONCE) {
+        let touches = keys.iter().map(|key| Touch::new(action, Keys::of(key, &[])));
+        begin(touches.collect()).end(Ending::of(trail::Outcome::Ok));
     }
 }
 

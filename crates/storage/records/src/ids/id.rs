@@ -45,12 +45,49 @@ pub(super) enum Kind {
     Other = 4,
 }
 
+impl Kind {
+    fn of(request: &Request) -> Self {
+        match request {
+            Request::Put(_) => Self::Put,
+            Request::DeleteRange(_) => Self::DeleteRange,
+            Request::Txn(_) => Self::Txn,
+            Request::Compact(_) | Request::Range(_) => Self::Other,
+        }
+    }
+}
+
 impl RequestId {
     /// `message` is `request` as the client sent it.
     pub fn new(
-        (name, client): (&str, ClientId),
+        client: (&str, ClientId),
         id: &[u8],
         request: &Request,
+        message: &[u8],
+    ) -> Result<Self, Rejection> {
+        Ok(Self::of_kind(Kind::of(request), client, id, message)?.answered_by(request))
+    }
+
+    /// For a call of another service than KV. `call` must tell it from any other, by its method too.
+    pub fn of_call(client: (&str, ClientId), id: &[u8], call: &[u8]) -> Result<Self, Rejection> {
+        Self::of_kind(Kind::Other, client, id, call)
+    }
+
+    /// For one of a call's several commands. All but the first have no time, since the call may have
+    /// waited for days.
+    pub fn of_step(self, step: u64) -> Self {
+        let digest = (u128::from_le_bytes(self.digest) ^ u128::from(step)).to_le_bytes();
+        Self { digest, made_at_ms: self.made_at_ms.filter(|_| step == 0), ..self }
+    }
+
+    /// For a command that is this request.
+    pub fn answered_by(self, request: &Request) -> Self {
+        Self { kind: Kind::of(request), returns_records: request.response_bytes_max() > 0, ..self }
+    }
+
+    fn of_kind(
+        kind: Kind,
+        (name, client): (&str, ClientId),
+        id: &[u8],
         message: &[u8],
     ) -> Result<Self, Rejection> {
         if !(1..=ID_BYTES_MAX).contains(&id.len()) {
@@ -61,12 +98,6 @@ impl RequestId {
         let hash = hasher.finish();
         let (&digest, rest) = hash.as_ref().split_first_chunk().expect("it has 32 bytes");
         let &seed = rest.first_chunk().expect("16 are left");
-        let kind = match request {
-            Request::Put(_) => Kind::Put,
-            Request::DeleteRange(_) => Kind::DeleteRange,
-            Request::Txn(_) => Kind::Txn,
-            Request::Compact(_) | Request::Range(_) => Kind::Other,
-        };
         let request_hash = xxh3_64_with_seed(message, u64::from_le_bytes(seed) ^ kind as u64);
         Ok(Self {
             digest,
@@ -75,7 +106,7 @@ impl RequestId {
             made_at_ms: made_at_ms(id),
             client: client.0,
             kind,
-            returns_records: request.response_bytes_max() > 0,
+            returns_records: false,
         })
     }
 

@@ -27,7 +27,7 @@ pub use id::{ID_BYTES_MAX, RequestId};
 
 use crate::rejection::{into_reply, reject};
 use crate::rows::inconsistent;
-use crate::{Rejection, ResponseLimit};
+use crate::{Rejection, ResponseLimit, leases};
 use hints::Hints;
 use ledger::{Entry, LEDGER, Ledger, Page, page_key};
 
@@ -136,8 +136,10 @@ impl Ids {
                 return Ok(reject(Rejection::IdAhead));
             }
         }
+        let is_of_leases = command.first() == Some(&leases::LEASE);
         let reply = execute(command, tx)?;
-        let Some(answer) = answer::to_keep(id, &reply) else { return Ok(reply) };
+        let kept = if is_of_leases { &leases::Reply::without_keys(&reply) } else { &reply };
+        let Some(answer) = answer::to_keep(id, kept) else { return Ok(reply) };
         let entry = Entry { digest: id.digest, request_hash: id.request_hash, answer: &answer };
         if let Err(lack) = self.take_room(id, &entry, &ledger, tx) {
             tx.discard();
@@ -249,7 +251,9 @@ impl Ids {
                 return Ok(Some(reject(Rejection::IdReused)));
             }
             let repeat = || {
-                let response_bytes = ResponseLimit::after_guard(command.clone())?.bytes();
+                // A lease's command has no limit, and returns no records.
+                let response_bytes =
+                    ResponseLimit::after_guard(command.clone()).map_or(0, ResponseLimit::bytes);
                 answer::repeat(id, Bytes::copy_from_slice(entry.answer), response_bytes, tx)
             };
             into_reply(repeat()).map(Some)

@@ -1,26 +1,37 @@
 //! etcd's leases. Every call is a command, and expiry is a delete by the leader's housekeeping. So
 //! the log alone says whether a lease or a key exists, and a deposed leader can renew nothing.
 //!
-//! A lease lives in the shard [`HOME`]. Any other shard that has keys under it holds a **copy**. A copy
-//! never expires: once its time is up it is **in doubt**, takes no more keys, and waits until a keeper
-//! has asked the home and [told it](Call::Copy) what became of the lease.
+//! A lease lives in the shard [`HOME`]. Any other shard that has keys under it holds a **copy**. Both
+//! have the number of the **grant**, which no later lease with that id has.
+//!
+//! - A copy begins **in doubt**, and is so again when its time is up. It then takes no keys, and has a
+//!   **ticket**. It believes only what the home said after it got that ticket.
+//! - A lease with copies that is revoked or due is first **closing**: it still exists, but the home
+//!   tells no copy so. It ends once all its copies have been put in doubt.
+//! - One whose keys do not fit in a slot is **over** when it ends, and they go in pieces.
+//!
+//! Each of these states is a stored [`Task`], which [`steps`] finish.
 
+mod calls;
 mod clock;
+mod copies;
+mod ending;
 mod rows;
+pub mod steps;
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use paxos::ShardId;
-use serde::{Deserialize, Serialize};
 use store::{Error, Lack, Transaction, View};
 
-use crate::rows::{Counters, Facts, Latest, inconsistent};
+use crate::rows::{Counters, Facts, inconsistent};
 use crate::sweep::Pace;
-use crate::write::Writing;
-use crate::{Failure, Rejection, rejection};
+use crate::{Failure, Rejection};
+pub use calls::{Actor, Call, Reply, Standing, Task};
 pub(crate) use clock::LeaseClock;
-pub use rows::in_doubt;
+pub use rows::tasks;
 use rows::{IN_DOUBT, Lease, Progress};
 
 /// Opens the command, and the keys of all rows.
@@ -34,65 +45,9 @@ const TTL_MAX: i64 = 9_000_000_000;
 
 /// What deleting a lease's keys may write. It fits in one slot with the rest of housekeeping.
 const LEASE_WEIGHT_MAX: u64 = 24 << 20;
-/// With one batch, leases are expired until either of these is reached: a few milliseconds' work.
-const EXPIRED_AT_ONCE: usize = 256;
-const EXPIRED_BYTES: usize = 128 << 10;
 
-#[derive(Serialize, Deserialize)]
-pub enum Call {
-    Grant {
-        id: i64,
-        ttl: i64,
-        owner: String,
-    },
-    Renew {
-        ids: Vec<i64>,
-        by: Actor,
-    },
-    Revoke {
-        id: i64,
-        by: Actor,
-    },
-    Inspect {
-        id: i64,
-        with_keys: bool,
-    },
-    List,
-    /// For the home: like `Inspect`, and notes that the shard is to have a copy.
-    Share {
-        id: i64,
-        with: ShardId,
-    },
-    /// For another shard: what the home has just said is left of the lease. If it is gone, so is a
-    /// copy that is in doubt.
-    Copy {
-        id: i64,
-        left_ms: Option<u64>,
-    },
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub enum Actor {
-    Client(String),
-    Administrator,
-}
-
-#[derive(Default, Serialize, Deserialize)]
-pub struct Reply {
-    pub revision: i64,
-    /// Those that were asked for and exist, or did until this call revoked them.
-    pub leases: Vec<Standing>,
-    pub keys: Vec<Bytes>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Standing {
-    pub id: i64,
-    pub ttl: i64,
-    pub left_ms: u64,
-    /// `None` if any shard may have one, as after a load.
-    pub copies: Option<Vec<ShardId>>,
-}
+/// The grant of every lease that a load brings. Those from before protocol 13 have 0.
+const LOADED: u64 = 1;
 
 /// One command, or one turn of housekeeping.
 pub(crate) struct Leasing<'a> {
@@ -100,166 +55,136 @@ pub(crate) struct Leasing<'a> {
     pub clock: &'a LeaseClock,
     pub pace: &'a Pace,
     pub history_age: Duration,
-}
-
-impl Call {
-    /// The response in its reply goes to [`Reply::decode`].
-    pub fn encode(&self, to: &mut Vec<u8>) {
-        postcard::to_io(&(LEASE, self), to).expect("a Vec has room");
-    }
-}
-
-impl Reply {
-    pub fn decode(response: &[u8]) -> Result<Self, Rejection> {
-        postcard::from_bytes(response).or(Err(Rejection::Malformed))
-    }
-}
-
-impl Standing {
-    /// In whole seconds that its holder can count on.
-    pub fn left(&self) -> i64 {
-        (self.left_ms.saturating_sub(clock::SLACK_MS) / 1000).cast_signed()
-    }
+    pub is_upgraded: &'a dyn Fn() -> bool,
 }
 
 impl Leasing<'_> {
     pub fn execute(mut self, command: &[u8]) -> Result<Bytes, Failure> {
-        let call = postcard::from_bytes(&command[1..]).or(Err(Rejection::Malformed))?;
+        let call = Call::decode(command)?;
         if self.tx.is_held() {
             self.clock.pause();
             return Err(Error::Refused(Lack::Cleaning).into());
         }
         Counters::for_client(self.tx)?;
-        let (now_ms, mut keys) = (self.clock.read(self.tx)?, Vec::new());
-        let leases = match call {
-            Call::Grant { id, ttl, owner } => vec![self.grant(id, ttl, owner, now_ms)?],
-            Call::Renew { ids, by } => self.renew(&ids, &by, now_ms)?,
-            Call::Revoke { id, by } => {
-                let lease = Lease::load(self.tx, id)?.ok_or(Rejection::LeaseNotFound)?;
-                by.check(&lease)?;
-                keys = self.end(&lease)?;
-                vec![lease]
+        let now_ms = self.clock.read(self.tx)?;
+        let reply = match (call, self.tx.shard() == HOME) {
+            (Call::Grant { id, ttl, owner, takes_any_id }, true) => {
+                self.grant(id, ttl, owner, takes_any_id, now_ms)?
             }
-            Call::Inspect { id, with_keys } => {
-                if with_keys {
-                    keys = rows::keys_of(self.tx, id)?;
-                    crate::deletion::hide_doomed(self.tx, &mut keys)?;
-                }
-                Vec::from_iter(Lease::load(self.tx, id)?)
+            (Call::Renew { ids, by }, true) => self.renew(&ids, &by, now_ms)?,
+            (Call::Revoke { id, by, revoker }, true) => self.revoke(id, &by, revoker)?,
+            (Call::List, true) => self.list(now_ms)?,
+            (Call::Share { id, with }, true) => self.share(id, with, now_ms)?,
+            (Call::Inspect { id, with_keys }, _) => self.inspect(id, with_keys, now_ms)?,
+            (Call::End { id, grant, ticket }, _) => self.end_grant(id, grant, ticket)?,
+            (Call::Revoke { id, .. }, false) => self.revoke_unnumbered(id)?,
+            (Call::Copy { id, left_ms, grant, ticket }, false) => {
+                self.copy(id, left_ms, [grant, ticket], now_ms)?
             }
-            Call::List => Lease::all(self.tx).collect::<Result<_, _>>()?,
-            Call::Share { id, with } => Vec::from_iter(self.share(id, with)?),
-            Call::Copy { id, left_ms } => self.copy(id, left_ms, now_ms).map(|()| Vec::new())?,
+            (Call::Ask { id }, false) => self.ask(id, now_ms)?,
+            (Call::Doubt { id, revoker }, false) => self.doubt(id, revoker)?,
+            _ => return Err(Rejection::Malformed.into()),
         };
-        let standing = |Lease { id, ttl, ends_ms, copies, owner, .. }| Standing {
-            id,
-            ttl,
-            left_ms: ends_ms.saturating_sub(now_ms),
-            copies: owner.map(|_| copies),
-        };
-        let leases = leases.into_iter().map(standing).collect();
-        let reply = Reply { revision: Counters::load(self.tx)?.revision, leases, keys };
-        Ok(rejection::accept_encoded(&postcard::to_stdvec(&reply).expect("a Vec has room")))
+        Ok(Reply { revision: Counters::load(self.tx)?.revision, ..reply }.accept())
     }
 
-    /// Ends some of the leases that are due. It must come first in housekeeping, since it may undo itself.
-    pub fn expire(mut self) -> Result<(), Failure> {
-        let Some(before) = Progress::load(self.tx)? else { return Ok(()) };
-        if Counters::load(self.tx)?.is_loading {
-            self.clock.pause();
-            return Ok(());
+    fn grant(
+        &mut self,
+        mut id: i64,
+        ttl: i64,
+        owner: String,
+        takes_any_id: bool,
+        now_ms: u64,
+    ) -> Result<Reply, Failure> {
+        while takes_any_id && Lease::load(self.tx, id)?.is_some() {
+            id = id.wrapping_add(1);
         }
-        let Some(now_ms) = self.clock.read_if_due(self.tx)? else { return Ok(()) };
-        let due = rows::ending(self.tx, before.expired_below_ms..now_ms, EXPIRED_AT_ONCE + 1)?;
-        let mut expired_below_ms = now_ms;
-        for (count, &(ends_ms, id)) in due.iter().enumerate() {
-            if count == EXPIRED_AT_ONCE || self.tx.written_bytes() >= EXPIRED_BYTES {
-                expired_below_ms = ends_ms;
-                self.clock.stay_due();
-                break;
-            }
-            let mut lease = Lease::load(self.tx, id)?.ok_or_else(inconsistent)?;
-            match self.tx.shard() {
-                HOME => drop(self.end(&lease)?),
-                _ => lease.save_ending(self.tx, IN_DOUBT),
-            }
-        }
-        if !self.tx.fits() {
-            self.tx.discard();
-            self.clock.pause();
-        } else if now_ms >= before.reading_ms + clock::SAVING_MS || !due.is_empty() {
-            Progress::update(self.tx, now_ms, |it| it.expired_below_ms = expired_below_ms)?;
-        }
-        Ok(())
-    }
-
-    fn grant(&mut self, id: i64, ttl: i64, owner: String, now_ms: u64) -> Result<Lease, Failure> {
         let ttl = checked(id, ttl)?;
-        if self.tx.low_on_space() {
-            return Err(Rejection::NoSpace.into());
-        } else if Lease::load(self.tx, id)?.is_some() {
-            return Err(Rejection::LeaseExists.into());
+        if let Some(earlier) = Lease::load(self.tx, id)?.filter(|_| !self.tx.low_on_space()) {
+            if earlier.is_living() {
+                return Err(Rejection::LeaseExists.into());
+            } else if earlier.next_key.is_some() || self.end(earlier)?.task.is_some() {
+                return Err(Rejection::Deleting.into());
+            }
         }
-        let mut lease = Lease { ttl, owner: Some(owner), ..Lease::create(self.tx, id, now_ms)? };
+        let grant = if (self.is_upgraded)() { self.number() } else { 0 };
+        let mut lease = Lease { ttl, owner: Some(owner), grant, ..self.create(id, now_ms)? };
         lease.save_ending(self.tx, end_of(ttl, now_ms));
-        Ok(lease)
+        Ok(Reply { leases: vec![lease.standing(now_ms)], ..Reply::default() })
     }
 
-    /// A lease from another cluster has no owner, so any client may renew it.
-    fn renew(&mut self, ids: &[i64], by: &Actor, now_ms: u64) -> Result<Vec<Lease>, Failure> {
-        let mut renewed = Vec::new();
+    /// A lease from another cluster has no owner, so any client may renew it. One that is closing
+    /// because it was due lives on, since nobody has seen it end.
+    fn renew(&mut self, ids: &[i64], by: &Actor, now_ms: u64) -> Result<Reply, Failure> {
+        let mut leases = Vec::new();
         for &id in ids {
-            let Some(mut lease) = Lease::load(self.tx, id)? else { continue };
+            let Some(mut lease) = Lease::load_living(self.tx, id)? else { continue };
             if lease.owner.is_some() {
                 by.check(&lease)?;
             }
-            lease.save_ending(self.tx, end_of(lease.ttl, now_ms));
-            renewed.push(lease);
+            if lease.revoker.is_empty() {
+                lease.ticket = 0;
+                lease.save_ending(self.tx, end_of(lease.ttl, now_ms));
+            }
+            leases.push(lease.standing(now_ms));
         }
-        if !renewed.is_empty() {
+        if !leases.is_empty() {
             Progress::update(self.tx, now_ms, |_| ())?;
         }
-        Ok(renewed)
+        Ok(Reply { leases, ..Reply::default() })
     }
 
-    fn share(&mut self, id: i64, with: ShardId) -> Result<Option<Lease>, Error> {
-        let mut lease = Lease::load(self.tx, id)?;
-        if let Some(lease) = lease.as_mut().filter(|it| !it.copies.contains(&with)) {
+    fn list(&self, now_ms: u64) -> Result<Reply, Error> {
+        let living = Lease::all(self.tx).filter_ok(Lease::is_living);
+        let leases = living.map_ok(|it| it.standing(now_ms)).try_collect()?;
+        Ok(Reply { leases, ..Reply::default() })
+    }
+
+    fn inspect(&self, id: i64, with_keys: bool, now_ms: u64) -> Result<Reply, Error> {
+        let Some(lease) = Lease::load(self.tx, id)? else { return Ok(Reply::default()) };
+        let mut keys = Vec::new();
+        if with_keys && lease.next_key.is_none() {
+            keys = rows::keys_of(self.tx, id)?;
+            crate::deletion::hide_doomed(self.tx, &mut keys)?;
+        }
+        let leases = Vec::from_iter(lease.is_living().then(|| lease.standing(now_ms)));
+        Ok(Reply { leases, keys, grant: lease.grant, ..Reply::default() })
+    }
+
+    fn share(&mut self, id: i64, with: ShardId, now_ms: u64) -> Result<Reply, Failure> {
+        let Some(mut lease) = Lease::load_living(self.tx, id)? else { return Ok(Reply::default()) };
+        if lease.ends_ms == IN_DOUBT {
+            return Err(Rejection::Deleting.into());
+        }
+        if !lease.copies.contains(&with) {
             lease.copies.push(with);
             lease.save(self.tx);
         }
-        Ok(lease)
+        Ok(Reply { leases: vec![lease.standing(now_ms)], grant: lease.grant, ..Reply::default() })
     }
 
-    fn copy(&mut self, id: i64, left_ms: Option<u64>, now_ms: u64) -> Result<(), Failure> {
-        match (Lease::load(self.tx, id)?, left_ms) {
-            _ if self.tx.shard() == HOME => return Err(Rejection::Malformed.into()),
-            (None, Some(_)) if self.tx.low_on_space() => return Err(Rejection::NoSpace.into()),
-            (copy, Some(left_ms)) => {
-                let mut copy = copy.map_or_else(|| Lease::create(self.tx, id, now_ms), Ok)?;
-                copy.save_ending(self.tx, now_ms.saturating_add(left_ms));
-            }
-            (Some(copy), None) if copy.ends_ms == IN_DOUBT => drop(self.end(&copy)?),
-            (_, None) => {}
+    fn create(&mut self, id: i64, now_ms: u64) -> Result<Lease, Failure> {
+        if self.tx.low_on_space() {
+            return Err(Rejection::NoSpace.into());
         }
-        Ok(())
+        Ok(Lease::create(self.tx, id, now_ms)?)
     }
 
-    /// As in etcd, its keys go at one revision and in order. It returns them.
-    fn end(&mut self, lease: &Lease) -> Result<Vec<Bytes>, Failure> {
-        let keys = rows::keys_of(self.tx, lease.id)?;
-        lease.delete(self.tx)?;
-        let mut writing = Writing::begin(self.tx, 0, self.history_age)?;
-        for key in &keys {
-            let mut latest = Latest::load(writing.tx, key)?.ok_or_else(inconsistent)?;
-            let facts = latest.facts.as_mut().filter(|it| it.lease == lease.id);
-            // The lease is gone, and needs no count of what it still has.
-            facts.ok_or_else(inconsistent)?.lease = 0;
-            rows::detach(writing.tx, lease.id, key);
-            writing.delete(key.clone(), latest)?;
-        }
-        self.pace.count(writing.finish());
-        Ok(keys)
+    /// Stores it as a [`Task`], with a new ticket.
+    fn queue(&mut self, lease: &mut Lease) {
+        lease.ticket = if self.has_tickets(lease) { self.number() } else { 0 };
+        lease.save_ending(self.tx, IN_DOUBT);
+    }
+
+    /// For a grant or a ticket. Nobody learns it before its slot has committed, and whatever is done
+    /// after that gets a higher one.
+    fn number(&self) -> u64 {
+        self.tx.slot().0 + LOADED + 1
+    }
+
+    /// An earlier leader may have heard of the upgrade sooner than this one.
+    fn has_tickets(&self, lease: &Lease) -> bool {
+        (self.is_upgraded)() || lease.grant != 0 || lease.ticket != 0
     }
 }
 
@@ -276,9 +201,10 @@ impl Actor {
 
 /// Whether a key may be put under the lease.
 pub(crate) fn check(tx: &Transaction, id: i64) -> Result<(), Failure> {
-    match Lease::load(tx, id)? {
-        Some(lease) if lease.ends_ms != IN_DOUBT => Ok(()),
-        _ if tx.shard() == HOME => Err(Rejection::LeaseNotFound.into()),
+    match (Lease::load(tx, id)?, tx.shard()) {
+        (Some(lease), HOME) if lease.is_living() => Ok(()),
+        (_, HOME) => Err(Rejection::LeaseNotFound.into()),
+        (Some(copy), _) if copy.ends_ms != IN_DOUBT => Ok(()),
         _ => Err(Rejection::LeaseNotCopied(id).into()),
     }
 }
@@ -291,8 +217,11 @@ pub(crate) fn reattach(
     new: Option<Facts>,
 ) -> Result<(), Failure> {
     let [old, new] = [old, new].map(|facts| facts.map_or(0, |it| it.lease));
-    // Deleting the key writes it three times.
-    let weight = 3 * key.len() as u64 + 256;
+    let weight = rows::weight_of(key);
+    // A put with `ignore_lease` names none. A keeper of 0.2.0 would not ask the home for it.
+    if old == new && new != 0 && Lease::load(tx, new)?.is_some_and(|it| it.ticket != 0) {
+        check(tx, new)?;
+    }
     if old != new && old != 0 {
         let lease = Lease::load(tx, old)?.ok_or_else(inconsistent)?;
         Lease { weight: lease.weight.saturating_sub(weight), ..lease }.save(tx);
@@ -300,7 +229,9 @@ pub(crate) fn reattach(
     }
     if old != new && new != 0 {
         let lease = Lease::load(tx, new)?.ok_or_else(inconsistent)?;
-        if lease.weight + weight > LEASE_WEIGHT_MAX {
+        if lease.weight + weight > LEASE_WEIGHT_MAX
+            && !(lease.grant == LOADED && Counters::load(tx)?.is_loading)
+        {
             return Err(Rejection::LeaseFull.into());
         }
         Lease { weight: lease.weight + weight, ..lease }.save(tx);
@@ -309,11 +240,12 @@ pub(crate) fn reattach(
     Ok(())
 }
 
-/// For a load, during which the clock stands still. Without a `ttl` it only sees to it that the lease
-/// exists, and a new one is due at once.
+/// For a load, during which the clock stands still. Without a `ttl` it only makes a row for keys to
+/// be attached to. To clients that is no lease, and the keys go once the cluster is open.
 pub(crate) fn load(
     tx: &mut Transaction,
     clock: &LeaseClock,
+    is_upgraded: bool,
     id: i64,
     ttl: Option<i64>,
 ) -> Result<(), Failure> {
@@ -323,7 +255,9 @@ pub(crate) fn load(
         clock.pause();
         let now_ms = clock.read(tx)?;
         let lease = known.map_or_else(|| Lease::create(tx, id, now_ms), Ok)?;
-        Lease { ttl, ..lease }.save_ending(tx, end_of(ttl, now_ms));
+        let ends_ms = if tx.shard() == HOME { end_of(ttl, now_ms) } else { IN_DOUBT };
+        Lease { ttl, grant: if is_upgraded { LOADED } else { 0 }, ..lease }
+            .save_ending(tx, ends_ms);
     }
     Ok(())
 }
@@ -334,6 +268,11 @@ pub(crate) fn clear_some(tx: &mut Transaction, rows_max: usize) -> Result<bool, 
     let rows = rows.collect::<Result<Vec<_>, _>>()?;
     rows.iter().for_each(|(key, _)| tx.delete(key));
     Ok(!rows.is_empty())
+}
+
+/// A grant without a number may be any.
+fn differ(grant: u64, other: u64) -> bool {
+    grant != other && grant != 0 && other != 0
 }
 
 fn checked(id: i64, ttl: i64) -> Result<i64, Rejection> {

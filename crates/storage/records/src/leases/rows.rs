@@ -11,10 +11,12 @@ use std::ops::Range;
 
 use bytes::{Buf, Bytes};
 use paxos::ShardId;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use store::{Error, Footprint, Row, Transaction, View};
 
-use crate::rows::{decode, encode, inconsistent};
+use super::{Standing, Task};
+use crate::rows::{Counters, decode, encode, inconsistent};
 
 const PROGRESS: &[u8] = &[super::LEASE];
 const ENDS: &[u8] = b"xe";
@@ -22,7 +24,7 @@ const KEYS: &[u8] = b"xk";
 const LEASES: &[u8] = b"xl";
 const AFTER_LEASES: &[u8] = b"xm";
 
-/// Stands for the end of a copy whose time is up. The clock begins after it.
+/// Stands for the end of a lease or a copy that is a [`Task`]. The clock begins after it.
 pub const IN_DOUBT: u64 = 0;
 
 #[derive(Serialize, Deserialize)]
@@ -38,7 +40,7 @@ pub struct Progress {
 pub struct Lease {
     #[serde(skip)]
     pub id: i64,
-    /// In seconds. A copy has none.
+    /// In seconds. A copy has none, and nor has a lease that only the rows of a load named.
     pub ttl: i64,
     pub ends_ms: u64,
     /// The client that was granted it, unless it was loaded or is a copy.
@@ -46,6 +48,13 @@ pub struct Lease {
     /// No less than deleting its keys writes.
     pub weight: u64,
     pub copies: Vec<ShardId>,
+    /// This and the rest are zero or empty before protocol 13.
+    pub grant: u64,
+    /// While it is a [`Task`].
+    pub ticket: u64,
+    pub revoker: Bytes,
+    /// If it is over: its keys before this one are deleted.
+    pub next_key: Option<Bytes>,
 }
 
 impl Progress {
@@ -73,6 +82,36 @@ impl Progress {
 impl Lease {
     pub fn load(view: &impl View, id: i64) -> Result<Option<Self>, Error> {
         view.get(&lease_row(id))?.map(|row| Self::decode(id, &row)).transpose()
+    }
+
+    pub fn load_living(view: &impl View, id: i64) -> Result<Option<Self>, Error> {
+        Ok(Self::load(view, id)?.filter(Self::is_living))
+    }
+
+    /// In the home: whether clients are to find it.
+    pub fn is_living(&self) -> bool {
+        self.ttl > 0 && self.next_key.is_none()
+    }
+
+    /// `None` if any shard may have one.
+    pub fn copies(&self) -> Option<Vec<ShardId>> {
+        self.owner.as_ref().map(|_| self.copies.clone())
+    }
+
+    pub fn standing(&self, now_ms: u64) -> Standing {
+        let left_ms = self.ends_ms.saturating_sub(now_ms);
+        Standing { id: self.id, ttl: self.ttl, left_ms, copies: self.copies() }
+    }
+
+    pub fn task(&self) -> Option<Task> {
+        (self.ends_ms == IN_DOUBT).then(|| Task {
+            id: self.id,
+            grant: self.grant,
+            ticket: self.ticket,
+            is_over: self.next_key.is_some(),
+            copies: self.copies(),
+            revoker: self.revoker.clone(),
+        })
     }
 
     pub fn all(view: &impl View) -> impl Iterator<Item = Result<Self, Error>> {
@@ -107,7 +146,7 @@ impl Lease {
     }
 
     fn decode(id: i64, row: &Row) -> Result<Self, Error> {
-        Ok(Self { id, ..decode(row)? })
+        Ok(Self { id, ..decode_padded(row.head()).ok_or_else(inconsistent)? })
     }
 }
 
@@ -119,11 +158,34 @@ pub fn detach(tx: &mut Transaction, id: i64, key: &[u8]) {
     tx.delete(&key_row(id, key));
 }
 
+/// Deleting a key writes it three times.
+pub fn weight_of(key: &[u8]) -> u64 {
+    3 * key.len() as u64 + 256
+}
+
 pub fn keys_of(view: &impl View, id: i64) -> Result<Vec<Bytes>, Error> {
+    Ok(piece_of(view, id, &[], u64::MAX)?.0)
+}
+
+/// The keys that begin at `from` and are within that weight, and the next one.
+pub fn piece_of(
+    view: &impl View,
+    id: i64,
+    from: &[u8],
+    weight_max: u64,
+) -> Result<(Vec<Bytes>, Option<Bytes>), Error> {
     // Spelled without its sign, -1 is the last id.
     let end = if id == -1 { LEASES.to_vec() } else { key_row(id.wrapping_add(1), &[]) };
-    let start = key_row(id, &[]);
-    view.scan(&start, Some(&end)).map(|found| Ok(found?.0.slice(start.len()..))).collect()
+    let (mut keys, mut weight) = (Vec::new(), 0);
+    for found in view.scan(&key_row(id, from), Some(&end)) {
+        let key = found?.0.slice(KEYS.len() + size_of_val(&id)..);
+        weight += weight_of(&key);
+        if weight > weight_max {
+            return Ok((keys, Some(key)));
+        }
+        keys.push(key);
+    }
+    Ok((keys, None))
 }
 
 /// The ends and ids of the first so many leases that end in these times.
@@ -139,12 +201,19 @@ pub fn ending(view: &impl View, times: Range<u64>, count: usize) -> Result<Vec<(
     rows.map(|found| parts(found?.0)).collect()
 }
 
-/// The ids of up to so many copies that wait to be told what became of their leases.
-pub fn in_doubt(view: &impl View, count: usize) -> Result<Vec<i64>, Error> {
-    if view.get(PROGRESS)?.is_none() {
+/// Up to so many of a shard's tasks, in the order of their unsigned ids from `from` on.
+pub fn tasks(view: &impl View, from: i64, count: usize) -> Result<Vec<Task>, Error> {
+    if view.get(PROGRESS)?.is_none() || Counters::load(view)?.is_loading {
         return Ok(Vec::new());
     }
-    Ok(ending(view, IN_DOUBT..IN_DOUBT + 1, count)?.into_iter().map(|(_, id)| id).collect())
+    let rows = view.scan(&end_row(IN_DOUBT, from), Some(&end_row(IN_DOUBT + 1, 0))).take(count);
+    let task = |id| Lease::load(view, id)?.as_ref().and_then(Lease::task).ok_or_else(inconsistent);
+    rows.map(|found| task(id_in(&found?.0)?)).collect()
+}
+
+/// Reads up to four fields that are missing at the end as zero, empty or `None`.
+pub fn decode_padded<T: DeserializeOwned>(encoded: &[u8]) -> Option<T> {
+    postcard::from_bytes(&[encoded, &[0; 4]].concat()).ok()
 }
 
 fn id_in(row_key: &[u8]) -> Result<i64, Error> {

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use etcd_proto::PutRequest;
+use etcd_proto::load_request::Step;
+use etcd_proto::*;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use records::leases::{Actor, Call, Reply};
-use records::{Rejection, Request};
+use records::leases::{Actor, Call, Reply, Task};
+use records::{Records, Rejection, Request, RequestId};
 
 use crate::rig::*;
 
@@ -21,26 +22,72 @@ fn command(call: Call) -> Bytes {
     command.into()
 }
 
-fn grant(id: i64, ttl: i64) -> Call {
-    Call::Grant { id, ttl, owner: "ward".into() }
+pub fn grant(id: i64, ttl: i64) -> Call {
+    Call::Grant { id, ttl, owner: "ward".into(), takes_any_id: false }
 }
 
-fn renew(id: i64, name: &str) -> Call {
+pub fn revoke(id: i64, name: &str) -> Call {
+    Call::Revoke { id, by: Actor::Client(name.into()), revoker: bytes(name) }
+}
+
+pub fn renew(id: i64, name: &str) -> Call {
     Call::Renew { ids: vec![id], by: Actor::Client(name.into()) }
 }
 
-fn leased(key: impl ToString, lease: i64) -> Request {
+pub fn leased(key: impl ToString, lease: i64) -> Request {
     Request::Put(PutRequest { key: bytes(key), lease, ..Default::default() })
 }
 
 impl Rig {
-    fn call(&mut self, call: Call) -> Result<Reply, Rejection> {
+    pub fn of_shard(shard: u16) -> Self {
+        let options =
+            store::Options::new(paxos::ClusterId(1), paxos::ShardId(shard), &Default::default());
+        Self::in_folder(tempfile::tempdir().unwrap(), FOREVER, options)
+    }
+
+    pub fn tasks(&self) -> Vec<Task> {
+        records::leases::tasks(&self.reader.snapshot(), 0, usize::MAX).unwrap()
+    }
+
+    /// Each key gets lease 1.
+    fn load(keys: impl Iterator<Item = String>, leases: Vec<LeaseGrantRequest>) -> Self {
+        let record = |key| {
+            let (key, lease) = (bytes(key), 1);
+            let kv = KeyValue {
+                key,
+                create_revision: 2,
+                mod_revision: 2,
+                version: 1,
+                lease,
+                ..Default::default()
+            };
+            Step::Records(LoadRows {
+                rows: vec![LoadRow { kv: Some(kv), place: 0 }],
+                ..Default::default()
+            })
+        };
+        let first = [Step::Begin(Default::default()), Step::Leases(LoadLeases { leases })];
+        let last = [Step::Advance(2), Step::Finish(Default::default())];
+        let mut rig = Self::new(FOREVER);
+        for step in first.into_iter().chain(keys.map(record)).chain(last) {
+            let mut command = Vec::new();
+            records::load_command(
+                &LoadRequest { shard: 0, run: 1, step: Some(step) },
+                &mut command,
+            );
+            rig.execute(vec![command.into()]).remove(0).unwrap();
+            rig.commit();
+        }
+        rig
+    }
+
+    pub fn call(&mut self, call: Call) -> Result<Reply, Rejection> {
         let outcome = self.execute(vec![command(call)]).remove(0);
         self.commit();
         Reply::decode(&outcome?)
     }
 
-    fn idle_for(&mut self, time: Duration) {
+    pub fn idle_for(&mut self, time: Duration) {
         self.since_last_run = Some(TURN);
         for _ in 0..time.div_duration_f64(TURN) as u32 {
             self.execute(Vec::new());
@@ -49,7 +96,7 @@ impl Rig {
         self.since_last_run = None;
     }
 
-    fn has(&self, key: impl ToString) -> bool {
+    pub fn has(&self, key: impl ToString) -> bool {
         self.value_at(&key.to_string(), 0).unwrap().is_some()
     }
 }
@@ -153,11 +200,10 @@ fn a_keeper_that_leads_again_goes_on_from_the_log_and_not_from_its_memory() {
 fn only_its_owner_or_an_administrator_renews_or_revokes_it() {
     let mut rig = Rig::new(FOREVER);
     rig.call(grant(1, 60)).unwrap();
-    let revoke = |by| Call::Revoke { id: 1, by };
-    for call in [renew(1, "other"), revoke(Actor::Client("other".into()))] {
+    for call in [renew(1, "other"), revoke(1, "other")] {
         assert_eq!(rig.call(call).err(), Some(Rejection::LeaseOfAnother));
     }
-    rig.call(revoke(Actor::Administrator)).unwrap();
+    rig.call(Call::Revoke { id: 1, by: Actor::Administrator, revoker: bytes("admin") }).unwrap();
     assert_eq!(rig.rows(), 0);
 }
 
@@ -175,12 +221,17 @@ fn a_lease_takes_no_more_keys_than_one_revision_can_delete() {
     assert_eq!((rig.revision(), rig.call(Call::List).unwrap().leases.len()), (before + 2, 0));
 }
 
+/// In protocol 12, with the commands as 0.2.0 spells them.
 #[test]
 fn a_copy_ends_only_when_its_time_is_up_and_the_home_says_so() {
-    let options = store::Options::new(paxos::ClusterId(1), paxos::ShardId(1), &Default::default());
-    let mut rig = Rig::in_folder(tempfile::tempdir().unwrap(), FOREVER, options);
-    let tell = |rig: &mut Rig, left_ms| drop(rig.call(Call::Copy { id: 1, left_ms }).unwrap());
-    let in_doubt = |rig: &Rig| records::leases::in_doubt(&rig.reader.snapshot(), 9).unwrap();
+    let mut rig = Rig::of_shard(1);
+    rig.lead_with(Records::new(FOREVER).with_upgrade(|| false));
+    let tell = |rig: &mut Rig, left_ms: Option<u64>| {
+        let copy = postcard::to_stdvec(&(b'x', 6_u8, 1_i64, left_ms)).unwrap();
+        rig.execute(vec![copy.into()]).remove(0).unwrap();
+        rig.commit();
+    };
+    let in_doubt = |rig: &Rig| Vec::from_iter(rig.tasks().iter().map(|it| it.id));
     assert_eq!(rig.write(leased("a", 1)), Err(Rejection::LeaseNotCopied(1)));
     for _ in 0..2 {
         tell(&mut rig, Some(1000));
@@ -194,4 +245,61 @@ fn a_copy_ends_only_when_its_time_is_up_and_the_home_says_so() {
     }
     tell(&mut rig, None);
     assert!(!rig.has("a") && in_doubt(&rig).is_empty());
+}
+
+#[test]
+fn a_grant_and_a_revoke_with_request_ids_are_applied_once() {
+    let mut rig = Rig::new(FOREVER);
+    let once = |rig: &mut Rig, id: &[u8], call: Call| {
+        let mut command = Vec::new();
+        RequestId::of_call(("ward", Default::default()), id, id).unwrap().encode(&mut command);
+        call.encode(&mut command);
+        let reply = rig.execute(vec![command.into()]).remove(0).unwrap();
+        rig.commit();
+        Reply::decode(&reply).unwrap()
+    };
+    assert_eq!([1, 2].map(|id| once(&mut rig, b"grant", grant(id, 60)).leases[0].id), [1, 1]);
+    rig.write(leased("a", 1)).unwrap();
+    assert_eq!(once(&mut rig, b"revoke", revoke(1, "ward")).keys, ["a"]);
+    rig.call(grant(1, 60)).unwrap();
+    rig.write(leased("b", 1)).unwrap();
+    // No key's name is kept with the id.
+    assert!(once(&mut rig, b"revoke", revoke(1, "ward")).keys.is_empty() && rig.has("b"));
+}
+
+#[test]
+fn a_lease_that_only_the_rows_of_a_load_name_does_not_exist() {
+    let mut rig = Rig::load(["a".into()].into_iter(), Vec::new());
+    for call in [Call::List, Call::Inspect { id: 1, with_keys: false }, renew(1, "ward")] {
+        assert!(rig.call(call).unwrap().leases.is_empty());
+    }
+    assert_eq!(rig.write(leased("b", 1)), Err(Rejection::LeaseNotFound));
+    rig.call(grant(1, 60)).unwrap();
+    assert!(!rig.has("a"));
+}
+
+#[test]
+fn a_load_brings_a_lease_of_any_size_and_it_ends_in_pieces() {
+    let keys = (0..1000).map(|n| format!("{n:030000}"));
+    let mut rig = Rig::load(keys.clone(), vec![LeaseGrantRequest { id: 1, ttl: 2 }]);
+    assert_eq!(rig.write(leased("more", 1)), Err(Rejection::LeaseFull));
+    rig.idle_for(6 * SECOND);
+    rig.do_tasks();
+    assert!(keys.clone().all(|it| !rig.has(it)));
+    rig.call(grant(1, 60)).unwrap();
+}
+
+#[test]
+fn a_lease_that_does_not_fit_on_the_disks_holds_up_no_other() {
+    let mut rig = Rig::new(FOREVER);
+    let keys = (0..100).map(|n| format!("{n:030000}"));
+    (1..=3).for_each(|id| drop(rig.call(grant(id, 2)).unwrap()));
+    rig.write_all(keys.clone().map(|it| leased(it, 2)).chain([leased("a", 1), leased("b", 3)]));
+    rig.room.bytes = 2 << 20;
+    rig.idle_for(6 * SECOND);
+    assert!(!rig.has("a") && !rig.has("b") && rig.call(Call::List).unwrap().leases.is_empty());
+    assert_eq!(rig.write(leased("c", 2)), Err(Rejection::LeaseNotFound));
+    assert_eq!(rig.call(grant(2, 60)).err(), Some(Rejection::Deleting));
+    rig.do_tasks();
+    assert!(keys.clone().all(|it| !rig.has(it)));
 }

@@ -10,6 +10,7 @@ mod erasure;
 mod history;
 mod ids;
 mod leases;
+mod leases_in_shards;
 mod limits;
 mod load;
 mod model;

@@ -1,0 +1,114 @@
+// Locks and elections whose calls are repeated, given up or held up.
+
+package compat
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	v3 "go.etcd.io/etcd/client/v3"
+
+	"blindlog/verify/cluster"
+)
+
+func awaitCount(t *testing.T, client *v3.Client, prefix string, count int64) {
+	t.Helper()
+	for ctx := bounded(t); ; time.Sleep(5 * time.Millisecond) {
+		found, err := client.Get(ctx, prefix, v3.WithPrefix())
+		if must(t, ctx.Err()); err == nil && found.Count == count {
+			return
+		}
+	}
+}
+
+func succeeds(t *testing.T, next func() string) string {
+	t.Helper()
+	answer := next()
+	if !strings.Contains(answer, ": revision ") {
+		t.Fatal(answer)
+	}
+	return answer
+}
+
+func TestLocksHonourRequestIDs(t *testing.T) {
+	client := connect(t, cluster.ForTest(t, cluster.Options{Shards: 2}))
+	grantAll(t, client, 1, 2)
+	call := func(id, method string, request ...any) func() string {
+		return begin(t, underID(bounded(t), id), client, lock+method, request...)
+	}
+	first := succeeds(t, call("lock", "Lock", "ward", 1))
+	succeeds(t, call("unlock", "Unlock", "ward/1"))
+	if late := call("lock", "Lock", "ward", 1)(); late != first {
+		t.Errorf("a late try got %s, and the first %s", late, first)
+	}
+	awaitCount(t, client, "ward/", 0)
+	succeeds(t, call("again", "Lock", "ward", 1))
+	succeeds(t, call("unlock", "Unlock", "ward/1"))
+	awaitCount(t, client, "ward/", 1)
+
+	impatient, giveUp := context.WithCancel(underID(t.Context(), "waiter"))
+	begin(t, impatient, client, lock+"Lock", "ward", 2)
+	awaitCount(t, client, "ward/", 2)
+	giveUp()
+	awaitCount(t, client, "ward/", 1)
+	nextTry := call("waiter", "Lock", "ward", 2)
+	awaitCount(t, client, "ward/", 2)
+	succeeds(t, call("last", "Unlock", "ward/1"))
+	succeeds(t, nextTry)
+}
+
+func TestLockWaitersOutlastAnOutageOrLeaveAfterIt(t *testing.T) {
+	c := cluster.ForTest(t, cluster.Options{Tuning: map[string]any{"request_timeout": "2s"}})
+	client := connect(t, c, c.Keepers()[0])
+	grantAll(t, client, 1, 2, 3)
+	succeeds(t, begin(t, bounded(t), client, lock+"Lock", "ward", 1))
+	impatient, giveUp := context.WithCancel(t.Context())
+	begin(t, impatient, client, lock+"Lock", "ward", 2)
+	awaitCount(t, client, "ward/", 2)
+	waiter := begin(t, t.Context(), client, lock+"Lock", "ward", 3)
+	awaitCount(t, client, "ward/", 3)
+
+	c.Acceptors()[:3].Kill()
+	failedRead := func() { begin(t, bounded(t), client, election+"Leader", "ward")() }
+	// A waiter reads every 2 s, so one of its reads fails meanwhile.
+	for range 3 {
+		failedRead()
+	}
+	giveUp()
+	failedRead()
+	failedRead()
+	must(t, c.Acceptors()[:3].Start())
+	awaitCount(t, client, "ward/", 2)
+	await(t, client, v3.OpDelete("ward/1"), nil)
+	succeeds(t, waiter)
+}
+
+func TestAnElectionsObserverGetsEachValueAndItsTrailEachCall(t *testing.T) {
+	c := cluster.ForTest(t, cluster.Options{})
+	client := connect(t, c)
+	grantAll(t, client, 1)
+	succeeds(t, begin(t, bounded(t), client, election+"Campaign", "chief", 1, "first"))
+	observed := begin(t, bounded(t), client, election+"Observe", "chief")
+	succeeds(t, observed)
+	var proclamations []func() string
+	for value := range 50 {
+		// It names no lease.
+		proclamations = append(proclamations, begin(t, bounded(t), client, election+"Proclaim", fields("chief", "chief/1", 2), fmt.Sprint(value)))
+	}
+	for number, proclamation := range proclamations {
+		succeeds(t, proclamation)
+		if told := observed(); !strings.Contains(told, fmt.Sprintf("revision %d,", 3+number)) {
+			t.Fatalf("in place of revision %d, the observer got %s", 3+number, told)
+		}
+	}
+	trail, err := c.Command("audit", "--prefix=chief/")
+	if must(t, err); strings.Count(trail, `"Campaign"`) != 1 || strings.Count(trail, `"Proclaim"`) != 50 || strings.Contains(trail, `"Txn"`) {
+		t.Errorf("the trail is %s", trail)
+	}
+	_, err = client.Revoke(bounded(t), 1)
+	must(t, err)
+	awaitCount(t, client, "chief/", 0)
+}

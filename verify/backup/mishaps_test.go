@@ -101,3 +101,84 @@ func TestAnErasureCountsInExactlyTheShardsWhereItHasBegun(t *testing.T) {
 	}
 	requireSame(t, s.records(""), right, true)
 }
+
+func TestAClusterThatWasPutBackFromImagesIsRefused(t *testing.T) {
+	t.Parallel()
+	s, v, other := startSite(t, cluster.Options{}), newVault(t), newVault(t)
+	whileStopped := func(action func() error) {
+		s.Nodes.Kill()
+		must(t, errors.Join(action(), s.Nodes.Start(), s.AwaitHealthy()))
+	}
+	s.admit(0, 1)
+	whileStopped(s.Nodes.SaveImage)
+	s.admit(1, 3)
+	v.backUp(s).succeeds(upToDate)
+	for range 6 {
+		other.backUp(s).succeeds(upToDate)
+	}
+	whileStopped(s.Nodes.RollBack)
+	s.admit(3, 7)
+	// These bring the count of notes past the one that the first backup knows.
+	for fresh, run := newVault(t), 0; run < 2; run++ {
+		fresh.backUp(s).succeeds(upToDate)
+	}
+	v.backUp(s).fails("choose another place")
+	revision := s.do(put("patient/0/0", 10))
+	call(t, func(ctx context.Context) (*clientv3.CompactResponse, error) { return s.client.Compact(ctx, revision) })
+	other.backUp(s).fails("choose another place")
+}
+
+func TestABackupThatWasPutBackOrSwappedIsNotRestored(t *testing.T) {
+	t.Parallel()
+	s, v := startSite(t, cluster.Options{}), newVault(t)
+	older := vault{t, v.place + ".older", v.key, v.env}
+	swap := func() { must(t, errors.Join(os.RemoveAll(v.place), os.Rename(older.place, v.place))) }
+	s.admit(0, 1)
+	v.backUp(s).succeeds(upToDate)
+	must(t, os.CopyFS(older.place, os.DirFS(v.place)))
+	s.admit(0, 1)
+	v.backUp(s).succeeds(upToDate)
+	swap()
+	v.restore(s, "--prefix=patient/", "--yes").fails("has been put back")
+
+	s.Stop()
+	s = startSite(t, cluster.Options{})
+	older.backUp(s).succeeds(upToDate)
+	swap()
+	v.restore(s).fails("says that it is the place of")
+	v.verify().fails("says that it is the place of")
+}
+
+func TestARestoreAsksBeforeItDropsAnyOfTheAuditTrail(t *testing.T) {
+	t.Parallel()
+	s, v := startSite(t, cluster.Options{}), newVault(t)
+	for range 15 {
+		var reads []clientv3.Op
+		for range 100 {
+			reads = append(reads, clientv3.OpGet(string(put("", 1000).ValueBytes())))
+		}
+		s.do(reads...)
+	}
+	v.backUp(s).succeeds(upToDate)
+	s.Stop()
+	s = startSite(t, cluster.Options{Tuning: map[string]any{"audit_bytes": 1 << 20}})
+	v.restore(s).fails("set audit_bytes")
+	v.restore(s, "--yes").succeeds("Dropping the part")
+}
+
+func TestFullBeginsAgainInTheMiddleOfACopy(t *testing.T) {
+	t.Parallel()
+	s, v := startSite(t, cluster.Options{}), newVault(t)
+	s.admit(0, 1)
+	v.backUp(s).succeeds(upToDate)
+	// What a run leaves that is killed after its first entry.
+	entries, _ := filepath.Glob(v.place + "/entries/*/*")
+	for _, entry := range entries[1:] {
+		must(t, os.Remove(entry))
+	}
+	v.backUp(s, "--full", "--keep=0s").succeeds(upToDate)
+	if left, _ := filepath.Glob(v.place + "/packs/000000000000/*"); len(left) > 0 {
+		t.Fatalf("the unfinished copy is still there: %v", left)
+	}
+	v.verify().succeeds("10 records")
+}

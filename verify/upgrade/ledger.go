@@ -81,6 +81,48 @@ func (l *Ledger) Check(s *Site, keepers ...string) error {
 	return nil
 }
 
+// CheckSalvaged is Check for a cluster that has just been recovered. It must have each record as it was
+// last left, and answer every revision of the lost cluster as compacted.
+func (l *Ledger) CheckSalvaged(s *Site, keeper string) error {
+	read, err := ReadAll(s, keeper)
+	if err != nil {
+		return err
+	}
+	for _, partition := range Partitions {
+		now, records, unanswered, isInDoubt := read[partition], map[string]Change{}, map[Change]bool{}, map[string]bool{}
+		changes := slices.Concat(l.Read[partition].Changes, l.Written)
+		slices.SortStableFunc(changes, byRevisionAndKey)
+		for _, change := range changes {
+			switch last := records[change.Key]; {
+			case !strings.HasPrefix(change.Key, partition):
+			case change.Revision >= now.Oldest:
+				return fmt.Errorf("the revision of %+v can still be read", change)
+			case change.Revision == 0:
+				unanswered[change], isInDoubt[change.Key] = true, true
+			case change.Value == "":
+				delete(records, change.Key)
+			default:
+				change.Version, change.Created = cmp.Or(change.Version, last.Version+1), cmp.Or(change.Created, last.Created, change.Revision)
+				records[change.Key] = change
+			}
+		}
+		for _, found := range now.Changes {
+			right := records[found.Key]
+			if found != right && !(isInDoubt[found.Key] && found.Value == right.Value) && !unanswered[Change{Key: found.Key, Value: found.Value}] {
+				return fmt.Errorf("%+v stands where %+v stood", found, right)
+			}
+			delete(records, found.Key)
+		}
+		for key, lost := range records {
+			if !unanswered[Change{Key: key}] {
+				return fmt.Errorf("%+v is lost", lost)
+			}
+		}
+	}
+	l.Read, l.Written = read, nil
+	return nil
+}
+
 func (l *Ledger) explain(partition string, now History) error {
 	before := l.Read[partition]
 	if now.Oldest != before.Oldest || now.Newest < before.Newest {

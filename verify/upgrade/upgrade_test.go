@@ -286,4 +286,5 @@ func (c *trial) recover(acceptors ...string) {
 	c.must(c.HandOut(Nodes...))
 	c.must(Shell(`cd "$1/admin/data" && for keeper in *; do mv "$keeper" "$1/machines/$keeper/data"; done`, c.Dir))
 	c.serve(Nodes...)
+	c.must(c.ledger.CheckSalvaged(c.Site, Keepers[0]))
 }

@@ -39,7 +39,7 @@ impl Spread {
     }
 
     /// A line of `cluster.toml`, with its comment.
-    pub(crate) fn to_toml(&self) -> String {
+    pub fn to_toml(&self) -> String {
         format!(
             "# Under these prefixes, each next segment is a partition. All other keys are one partition, in \
              shard 0.\n# Fixed for life.\nspread = {}\n",

@@ -10,7 +10,7 @@ use zeroize::Zeroizing;
 /// Never overwrites: the key that is there may be the only copy.
 pub fn create(path: &Path, key: &[u8]) -> Result<()> {
     ensure!(!path.exists(), "{} already holds a key, and is left alone", path.display());
-    Ok(net::pki::write_whole(path, &Zeroizing::new(hex::encode(key) + "\n"), 0o600)?)
+    Ok(net::pki::write_new(path, &Zeroizing::new(hex::encode(key) + "\n"), 0o600)?)
 }
 
 /// Reads a key that the cluster cannot do without. `fits` holds it against `cluster.toml`.

@@ -18,11 +18,16 @@ pub fn note_backup(note: &BackupNote, to: &mut Vec<u8>) {
 }
 
 /// A full disk must not stop a backup, so the note is then only read.
-pub(crate) fn execute(command: Bytes, tx: &mut Transaction) -> Result<Bytes, Failure> {
+pub(crate) fn execute(
+    command: Bytes,
+    tx: &mut Transaction,
+    is_upgraded: bool,
+) -> Result<Bytes, Failure> {
     let news = BackupNote::decode(command.slice(1..)).or(Err(Rejection::Malformed))?;
     let mut note = backup_note(tx)?;
     let log_id = if note.log_id == 0 { news.log_id } else { note.log_id };
-    let next = BackupNote { log_id, ..if news.through_ms == 0 { note } else { news } };
+    let count = note.count + u64::from(is_upgraded && news.through_ms != 0);
+    let next = BackupNote { log_id, count, ..if news.through_ms == 0 { note } else { news } };
     if next != note && !tx.is_held() {
         note = next;
         tx.put(&[BACKUP], &note.encode_to_vec(), Bytes::new());

@@ -208,7 +208,7 @@ impl Records {
             return Ok(branch::find(command.slice(1..), tx)?);
         }
         if command.first() == Some(&backup_note::BACKUP) {
-            return backup_note::execute(command, tx);
+            return backup_note::execute(command, tx, self.is_upgraded());
         }
         if command.first() == Some(&salvage::GO_ON) {
             return salvage::execute(&command, tx);

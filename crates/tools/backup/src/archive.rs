@@ -20,7 +20,7 @@ use crate::{Place, Refusal, Say};
 /// Two of the longest keys for each of 500 packs, which is 4 GB in a second.
 const ENTRY_BYTES_MAX: u64 = 32 << 20;
 /// A zero byte for each field that an object of release 0.2.0 lacks, or more.
-const ABSENT_FIELDS: [u8; 8] = [0; 8];
+const ABSENT_FIELDS: [u8; 16] = [0; 16];
 
 #[derive(Clone)]
 pub struct Archive {
@@ -52,7 +52,11 @@ impl Archive {
             "there is no key file {file}, and {place} holds a backup; give its key, or choose \
              another place"
         );
-        let key = Key::create(key_file)?;
+        let key = match Key::create(key_file) {
+            Ok(key) => key,
+            // A backup to another place may have made it just now.
+            Err(error) => return Ok(Self::new(store, place, Key::read(key_file)?.ok_or(error)?)),
+        };
         say(format!(
             "Made the key {file}. Put a copy in escrow now: nothing can be restored without it."
         ));

@@ -42,13 +42,18 @@ impl Archive {
 impl Plan {
     /// The names of the clients that the backed-up cluster had, and `cluster` has not.
     pub async fn clients_missing_in(&self, cluster: &Cluster, say: Say) -> Result<Vec<String>> {
+        let old = self.old_cluster(cluster, say).await?;
+        let names = old.iter().flat_map(Cluster::clients).map(|it| it.name.clone());
+        Ok(names.filter(|name| cluster.client(name).is_none()).collect())
+    }
+
+    /// As if its file lay where that of `cluster` does.
+    pub(crate) async fn old_cluster(&self, cluster: &Cluster, say: Say) -> Result<Option<Cluster>> {
         let text = self.unless_damaged(
             self.archive.configuration_in(&self.newest).await,
             "cluster.toml",
             say,
         )?;
-        let old = text.and_then(|text| Cluster::parse(&text, cluster.path()).ok());
-        let names = old.iter().flat_map(Cluster::clients).map(|it| it.name.clone());
-        Ok(names.filter(|name| cluster.client(name).is_none()).collect())
+        Ok(text.and_then(|text| Cluster::parse(&text, cluster.path()).ok()))
     }
 }

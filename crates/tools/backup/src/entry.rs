@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use transfer::Erasures;
+use transfer::{Erasures, Landmark};
 
 use crate::Time;
 use crate::pack::{Contents, Pack};
@@ -50,6 +50,9 @@ pub struct Entry {
     pub(crate) erasures_by_shard: Vec<u64>,
     /// The last of those that are done, and all that are under way.
     pub(crate) new_erasures: Erasures,
+    /// These two are by shard, for its [lineage](crate::lineage). Only some entries have each landmark.
+    pub(crate) landmarks: Vec<Option<Landmark>>,
+    pub(crate) note_counts: Vec<u64>,
 }
 
 /// Begins with a full copy, and needs nothing that is older.

@@ -14,6 +14,7 @@ use transfer::{Erasures, KeyValue, Source};
 
 use crate::clock::Clock;
 use crate::entry::{Moment, Progress, Scan};
+use crate::lineage::Lineage;
 use crate::pack::{Contents, Pack, Row};
 use crate::{Archive, Time, spawn};
 
@@ -48,6 +49,8 @@ pub struct Follower {
     pub generation: u64,
     pub shard: usize,
     pub clock: Arc<Clock>,
+    /// By shard.
+    pub lineages: Arc<[Lineage]>,
     /// Of all shards, with a source for each.
     pub erasures: Arc<(Mutex<Erasures>, Vec<Source>)>,
     pub steps: mpsc::Sender<(usize, Step)>,
@@ -93,7 +96,7 @@ impl Follower {
             // Unlike a read, this call leaves no line in the audit trail.
             let header = self.source.list_erasures(u64::MAX).await?.header;
             if header.is_some_and(|it| it.revision > 1) && self.source.revision().await? > 1 {
-                ensure!(!self.source.was_loaded().await?, Loaded);
+                ensure!(self.source.loaded_revision().await? == 1, Loaded);
                 return Ok(());
             }
             sleep(SAMPLE_INTERVAL / 4).await;
@@ -105,8 +108,11 @@ impl Follower {
         if revision <= 1 {
             self.await_first_change().await?;
         }
-        let clock = self.clock.clone();
-        let changes = self.source.changes_in_stretches(revision).map_ok(move |changes| {
+        let Self { clock, lineages, shard, .. } = self.clone();
+        let landmark = lineages[shard].landmark.lock().clone();
+        assert_eq!(landmark.revision(), revision);
+        let changes = self.source.changes_in_stretches(landmark).map_ok(move |changes| {
+            lineages[shard].landmark.lock().pass(&changes);
             let arrived = clock.now().next();
             Vec::from_iter(changes.into_iter().map(|change| {
                 let written = Time::default() + Duration::from_secs(change.written_before);

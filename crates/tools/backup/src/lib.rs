@@ -23,6 +23,9 @@ mod entry;
 mod erasures;
 mod follower;
 mod key;
+mod lineage;
+mod notes;
+mod owners;
 mod pack;
 mod place;
 mod plan;
@@ -39,6 +42,7 @@ mod writer;
 
 pub use archive::Archive;
 pub use entry::{Entry, Spans};
+pub use owners::Owners;
 pub use pack::Row;
 pub use place::Place;
 pub use plan::Plan;

@@ -90,6 +90,10 @@ impl Row {
         self.value_bytes.is_some()
     }
 
+    pub(crate) fn record_bytes(&self) -> u64 {
+        self.key.len() as u64 + u64::from(self.value_bytes.unwrap_or(0))
+    }
+
     /// About what it takes in memory.
     pub(crate) fn bytes(&self) -> usize {
         size_of::<Self>() + self.key.len() + self.value.len()

@@ -83,6 +83,15 @@ impl Plan {
         Ok(highest)
     }
 
+    /// Of all keys and values.
+    pub(crate) async fn record_bytes(&self) -> Result<u64> {
+        let add = |sum: u64, Choice { index, chosen, .. }| {
+            let rows = index.iter().zip(chosen).filter(|(_, is_chosen)| *is_chosen);
+            ready(Ok(sum + rows.map(|(row, _)| row.record_bytes()).sum::<u64>()))
+        };
+        self.choices(&Bytes::new()).try_fold(0, add).await
+    }
+
     pub(crate) fn choices(&self, prefix: &Bytes) -> BoxStream<'static, Result<Choice>> {
         let shards =
             Vec::from_iter((0..self.shards.len()).map(|it| self.choose(it, prefix.clone())));

@@ -17,6 +17,7 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 const FLAWS_NAMED_MAX: usize = 100;
 
 pub struct Verified {
+    pub cluster: paxos::ClusterId,
     pub bytes: u64,
     /// At the newest time.
     pub records: usize,
@@ -52,5 +53,10 @@ pub async fn verify(archive: Archive, say: Say) -> Result<Verified> {
     let choices = Plan::make(archive.clone(), None).await?.choices(&Bytes::new());
     let counts = choices.map_ok(|it| it.chosen.into_iter().filter(|&it| it).count());
     let records = counts.try_fold(0, |sum, count| ready(Ok(sum + count))).await?;
-    Ok(Verified { bytes, records, spans: newest.spans.clone() })
+    Ok(Verified {
+        cluster: paxos::ClusterId(newest.cluster),
+        bytes,
+        records,
+        spans: newest.spans.clone(),
+    })
 }

@@ -11,20 +11,22 @@ use std::time::Duration;
 use anyhow::{Error, Result, bail, ensure};
 use bytesize::ByteSize;
 use config::Cluster;
-use etcd_proto::BackupNote;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, join_all, select_all, try_join_all};
+use paxos::ClusterId;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use tokio_util::sync::CancellationToken;
-use transfer::{Erasures, Source, flush_trail};
+use transfer::{Erasures, OtherHistory, Source, flush_trail};
 
 use crate::chain::End;
 use crate::clock::{Clock, READINGS};
 use crate::entry::Id;
 use crate::follower::{Follower, Loaded, Step};
+use crate::lineage::Lineage;
+use crate::notes::Notifier;
 use crate::prune::prune;
-use crate::{Archive, Entry, Refusal, Say, Spans, Time, spawn};
+use crate::{Archive, Entry, Owners, Refusal, Say, Spans, Time, spawn};
 
 const ENTRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Without new packs, every second entry is left out.
@@ -57,6 +59,7 @@ pub struct Options {
     pub keep: Option<Duration>,
     /// The age from which the cluster is to call the backup stale.
     pub stale_after: Duration,
+    pub owners: Owners,
     pub say: Say,
 }
 
@@ -69,6 +72,7 @@ struct Writer {
     config_text: String,
     /// By shard.
     sources: Vec<Source>,
+    lineages: Arc<[Lineage]>,
     id: Id,
     clock: Arc<Clock>,
     /// A tick, so only samples that this run took are later.
@@ -118,6 +122,7 @@ pub async fn back_up(
         config: cluster.path().to_owned(),
         config_text: cluster.text().to_owned(),
         sources: Vec::new(),
+        lineages: Arc::default(),
         id: rand::random(),
         clock: Arc::default(),
         began: Time::default(),
@@ -150,6 +155,9 @@ impl Writer {
     async fn persist(&mut self) -> Result<()> {
         loop {
             let Err(error) = self.run().await else { return Ok(()) };
+            if error.is::<OtherHistory>() {
+                return Err(error.context(Refusal::OtherCluster(self.archive.place.to_string())));
+            }
             let may_pass = self.stored.borrow().is_some() || is_lack_of_room(&error);
             // In an outage, a place may call any object missing, or give another in its stead.
             let is_final = matches!(
@@ -177,6 +185,9 @@ impl Writer {
                 failure = &mut chores.0 => return failure,
             };
             self.is_whole &= !matches!(turn, Turn::Damaged(_));
+            if matches!(turn, Turn::Done) {
+                try_join_all(self.notifier().tell(self.reach())).await?;
+            }
             let has_ended = matches!(turn, Turn::Done | Turn::Interrupted);
             self.draft.writer = (!has_ended).then_some(self.id);
             self.commit().await?;
@@ -192,8 +203,6 @@ impl Writer {
         };
         drop(chores);
         ensure!(is_done, INTERRUPTED);
-        let note = note(self.draft.backup, self.reach());
-        try_join_all(self.sources.iter().map(|it| it.note_backup(note))).await?;
         prune(&self.archive, self.draft.oldest()).await
     }
 
@@ -209,6 +218,7 @@ impl Writer {
             }
             false => self.take_over().await?,
         };
+        self.lineages = Lineage::load(&self.archive, &self.draft).await?.into();
         self.check_logs().await?;
         self.clock.stay_after(self.draft.latest_time());
         if is_first_try {
@@ -222,6 +232,7 @@ impl Writer {
             self.draft.begin_generation();
         }
         (self.draft.writer, self.draft.written) = (Some(self.id), self.clock.now());
+        Lineage::save(&self.lineages, &mut self.draft);
         self.draft.erasures_by_shard.clear();
         self.archive.save_erasures(&self.erasures, &mut self.draft).await?;
         self.archive.append(&self.draft).await?;
@@ -230,24 +241,26 @@ impl Writer {
             "{} ignores If-None-Match, so two backups could overwrite each other there",
             self.archive.place
         );
+        if let Err(error) = self.options.owners.add(ClusterId(self.cluster)) {
+            (self.options.say)(format!(
+                "Give no other cluster this key, since its place is not on record: {error:#}."
+            ));
+        }
         self.options.is_full = false;
         self.move_on();
         Ok(())
     }
 
-    /// Refuses a cluster that has begun again under the same configuration.
+    /// Refuses a cluster that has begun again, or gone back, under the same configuration.
     async fn check_logs(&mut self) -> Result<()> {
-        let note = note(self.draft.backup, None);
-        let notes = try_join_all(self.sources.iter().map(|it| it.note_backup(note))).await?;
-        let ours = notes.iter().filter(|it| it.backup_id == note.backup_id);
-        let noted = ours.map(|it| Time(it.through_ms)).max();
-        let revisions = self.revisions().await?;
-        for ((shard, note), revision) in self.draft.shards.iter_mut().zip(notes).zip(revisions) {
-            if is_of_another_log(note, shard.log_id) || revision < shard.revision {
-                bail!(Refusal::OtherCluster(self.archive.place.to_string()));
-            }
-            shard.log_id = note.log_id;
+        let notes = try_join_all(self.notifier().tell(None)).await?;
+        let noted = self.draft.noted_end(&notes);
+        for (shard, revision) in self.draft.shards.iter().zip(self.revisions().await?) {
+            ensure!(revision >= shard.revision, OtherHistory(shard.revision));
         }
+        let landmarks = Vec::from_iter(self.lineages.iter().map(|it| it.landmark.lock().clone()));
+        try_join_all(self.sources.iter().zip(&landmarks).map(|(it, mark)| it.check_history(mark)))
+            .await?;
         if let Some(time) = noted.filter(|&it| Some(it) > self.draft.spans.end()) {
             (self.options.say)(format!(
                 "{} has gone back to an older state: it had reached {time}. Making up for that.",
@@ -283,6 +296,10 @@ impl Writer {
     }
 
     async fn follow(&mut self, cluster: &Cluster) -> Result<Turn> {
+        let shards = self.sources.iter().zip(&self.draft.shards);
+        let landmarks =
+            try_join_all(shards.map(|(it, shard)| it.landmark_at(shard.revision))).await?;
+        self.lineages.iter().zip(landmarks).for_each(|(it, mark)| *it.landmark.lock() = mark);
         let (steps, mut taken) = mpsc::channel(STEPS_MAX);
         let erasures = Arc::new((self.erasures.clone().into(), self.sources.clone()));
         let mut followers = select_all(self.sources.iter().enumerate().map(|(shard, source)| {
@@ -293,6 +310,7 @@ impl Writer {
                 generation,
                 shard,
                 clock: self.clock.clone(),
+                lineages: self.lineages.clone(),
                 erasures: erasures.clone(),
                 steps: steps.clone(),
             };
@@ -416,6 +434,7 @@ impl Writer {
         {
             self.config_text = text;
         }
+        Lineage::save(&self.lineages, &mut self.draft);
         self.archive.save_configuration(&self.config_text, &mut self.draft).await?;
         self.archive.save_erasures(&self.erasures, &mut self.draft).await?;
         self.archive.append(&self.draft).await?;
@@ -449,21 +468,27 @@ impl Writer {
         Some((end, end.min(self.clock.now()) + self.options.stale_after))
     }
 
-    /// Tells the shards how far the backup reaches. One that does not hear shows it as stale.
+    fn notifier(&self) -> Notifier {
+        let (sources, lineages) = (self.sources.clone(), self.lineages.clone());
+        Notifier {
+            backup_id: self.draft.backup_id(),
+            place: self.archive.place.to_string(),
+            sources,
+            lineages,
+        }
+    }
+
+    /// A shard that does not hear how far the backup reaches shows it as stale.
     fn keep_noting(&self) -> impl Future<Output = Result<()>> + use<> {
-        let (mut stored, sources) = (self.stored.subscribe(), self.sources.clone());
-        let (backup, place) = (self.draft.backup, self.archive.place.to_string());
-        let log_ids = Vec::from_iter(self.draft.shards.iter().map(|it| it.log_id));
+        let (mut stored, notifier) = (self.stored.subscribe(), self.notifier());
         async move {
             loop {
                 stored.changed().await?;
-                let note = note(backup, stored.borrow().as_ref().and_then(|it| it.reach));
-                let told = join_all(sources.iter().map(|it| it.note_backup(note)));
-                let notes = timeout(WRITER_SILENCE, told).await.unwrap_or_default();
-                for (note, &log_id) in notes.into_iter().zip(&log_ids) {
-                    if note.is_ok_and(|it| is_of_another_log(it, log_id)) {
-                        bail!(Refusal::OtherCluster(place));
-                    }
+                let reach = stored.borrow().as_ref().and_then(|it| it.reach);
+                let notes = timeout(WRITER_SILENCE, join_all(notifier.tell(reach))).await;
+                let mut failures = notes.into_iter().flatten().filter_map(Result::err);
+                if let Some(refusal) = failures.find(|it| it.is::<Refusal>()) {
+                    return Err(refusal);
                 }
                 sleep(NOTE_INTERVAL).await;
             }
@@ -515,15 +540,4 @@ async fn find_loss(
 fn is_lack_of_room(error: &Error) -> bool {
     let mut causes = error.chain().filter_map(|it| it.downcast_ref::<io::Error>());
     causes.any(|it| matches!(it.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
-}
-
-fn is_of_another_log(note: BackupNote, log_id: u64) -> bool {
-    log_id != 0 && note.log_id != log_id
-}
-
-/// Without `reach`, it only asks for the log's id. The random one counts if the log has none.
-fn note(backup: Id, reach: Option<(Time, Time)>) -> BackupNote {
-    let (Time(through_ms), Time(stale_ms)) = reach.unwrap_or_default();
-    let backup_id = u128::from_be_bytes(backup) as u64;
-    BackupNote { log_id: rand::random_range(1..=u64::MAX), through_ms, stale_ms, backup_id }
 }

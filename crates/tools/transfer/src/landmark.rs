@@ -101,6 +101,16 @@ impl Source {
         self.replay((revision - REVISIONS_MAX as i64).max(1), revision).await
     }
 
+    /// Of [one shard](Source::of_shard). It leaves out loaded history, which has only some revisions.
+    pub async fn landmark_at(&self, revision: i64) -> Result<Landmark> {
+        let mut landmark = Landmark::from(revision);
+        let after = self.loaded_revision().await?.max(revision - REVISIONS_MAX as i64);
+        if after < revision {
+            landmark.pass(&self.replay(after, revision).await?);
+        }
+        Ok(landmark)
+    }
+
     /// The changes after one revision and up to another, as far as the source still keeps them.
     async fn replay(&self, mut after: i64, last: i64) -> Result<Vec<KeyValue>> {
         ensure!(self.revision().await? >= last, OtherHistory(last));

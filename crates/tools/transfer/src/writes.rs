@@ -31,9 +31,9 @@ impl Source {
         self.ask_loader(Some(Step::Backup(note))).await?.backup.context("the answer has no note")
     }
 
-    /// Whether a load has filled the shard.
-    pub async fn was_loaded(&self) -> Result<bool> {
-        Ok(self.ask_loader(None).await?.state.is_some_and(|it| it.revision > 1))
+    /// Up to which a load has filled the shard, or 1.
+    pub async fn loaded_revision(&self) -> Result<i64> {
+        Ok(self.ask_loader(None).await?.state.map_or(1, |it| it.revision.max(1)))
     }
 
     async fn ask_loader(&self, step: Option<Step>) -> Result<LoadResponse> {

@@ -159,6 +159,15 @@ fn to_pem(certificates: &[CertificateDer]) -> String {
 
 /// Replaces a file so that a reader, or a power cut, finds all of the old text or all of the new.
 pub fn write_whole(path: &Path, text: &str, mode: u32) -> Result<()> {
+    write_file(path, text, mode, true)
+}
+
+/// Like [`write_whole`], but it fails if the file exists, even one that is made at the same moment.
+pub fn write_new(path: &Path, text: &str, mode: u32) -> Result<()> {
+    write_file(path, text, mode, false)
+}
+
+fn write_file(path: &Path, text: &str, mode: u32, replaces: bool) -> Result<()> {
     let write = || -> std::io::Result<()> {
         let path = std::path::absolute(path)?;
         let folder = path.parent().unwrap_or(&path);
@@ -168,7 +177,7 @@ pub fn write_whole(path: &Path, text: &str, mode: u32) -> Result<()> {
         file.write_all(text.as_bytes())?;
         file.as_file().set_permissions(Permissions::from_mode(mode))?;
         file.as_file().sync_all()?;
-        file.persist(&path)?;
+        if replaces { file.persist(&path) } else { file.persist_noclobber(&path) }?;
         folders::sync(folder)
     };
     write().map_err(|error| Error::file(path, error))

@@ -7,7 +7,10 @@ use crate::rig::*;
 
 fn note(rig: &mut Rig, [log_id, through_ms, stale_ms]: [u64; 3]) -> [u64; 3] {
     let mut command = Vec::new();
-    records::note_backup(&BackupNote { log_id, through_ms, stale_ms, backup_id: 1 }, &mut command);
+    records::note_backup(
+        &BackupNote { log_id, through_ms, stale_ms, backup_id: 1, count: 0 },
+        &mut command,
+    );
     let reply = rig.execute(vec![command.into()]).remove(0).unwrap();
     rig.commit();
     let note = LoadResponse::decode(reply).unwrap().backup.unwrap();

@@ -136,3 +136,33 @@ async fn pruning_a_folder_takes_half_written_files_too() {
     prune(&archive, 5).await.unwrap();
     assert_eq!(files.map(|it| it.exists()), [false, false, true]);
 }
+
+#[test]
+fn first_runs_that_begin_together_agree_on_the_key() {
+    let (folder, start) = (tempfile::tempdir().unwrap(), std::sync::Barrier::new(8));
+    let key_file = folder.path().join("key");
+    let begin = |run: usize| {
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let place = Place::Folder(folder.path().join(run.to_string()));
+        start.wait();
+        let archive = runtime.block_on(Archive::open_or_begin(place, &key_file, drop));
+        start.wait();
+        let sealed = archive.unwrap().encode("name", &0).unwrap();
+        assert!(Key::read(&key_file).unwrap().unwrap().open("name", sealed.into()).is_ok());
+    };
+    std::thread::scope(|scope| (0..8).for_each(|run| drop(scope.spawn(move || begin(run)))));
+}
+
+#[tokio::test]
+async fn an_entry_without_a_generation_is_named() {
+    let archive = world_after(0, 0).await.archive;
+    let mut entry = archive.newest().await.unwrap();
+    entry.move_on();
+    entry.generations.clear();
+    archive.append(&entry).await.unwrap();
+    assert!(
+        verify(archive, drop)
+            .await
+            .is_err_and(|it| it.to_string().contains("is not what was written"))
+    );
+}

@@ -66,6 +66,23 @@ impl ClusterFile {
         }
     }
 
+    /// The format decides what a `*` in the clients' rights means. A later one also asks more of
+    /// zones and tuning, so those come with it.
+    pub fn take_format(&mut self, other: &Self) {
+        let format = |it: &Self| it.document.get("format").and_then(Item::as_integer);
+        let Some(later) = format(other).filter(|&it| Some(it) > format(self)) else { return };
+        set(&mut self.document, "format", later);
+        let tuning = other.document.get("tuning").and_then(|it| it.clone().into_table().ok());
+        self.document["tuning"] = Item::Table(Table::from_iter(tuning.unwrap_or_default()));
+        for zone in
+            other.document.get("zone").and_then(Item::as_array_of_tables).into_iter().flatten()
+        {
+            if let Some(Ok(ours)) = zone["name"].as_str().map(|name| self.entry("zone", name)) {
+                ours.extend(zone.clone());
+            }
+        }
+    }
+
     pub fn shard(&mut self, id: ShardId) -> Result<&mut Table> {
         let tables = self.document.get_mut("shard").and_then(|item| item.as_array_of_tables_mut());
         let table = tables.and_then(|tables| tables.get_mut(id.0.into()));

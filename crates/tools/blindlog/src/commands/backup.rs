@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use backup::{Archive, Options, Place, Verified};
+use backup::{Archive, Options, Owners, Place, Verified};
 use bytesize::ByteSize;
 use config::Cluster;
 
@@ -53,9 +53,11 @@ pub async fn run(args: Args) -> Result<()> {
         say(Archive::open(args.to, &args.key_file).await?.configuration().await?.trim_end());
         return Ok(());
     }
+    let owners = Owners::of(&args.to, &args.key_file)?;
     if args.verify {
         let archive = Archive::open(args.to, &args.key_file).await?;
-        let Verified { bytes, records, spans } = backup::verify(archive, say).await?;
+        let Verified { cluster, bytes, records, spans } = backup::verify(archive, say).await?;
+        owners.check(cluster)?;
         let (bytes, records) = (ByteSize(bytes), counted(records, "record"));
         say(format!("The backup is whole: {bytes}, with {records} at its end.\n{spans}"));
         return Ok(());
@@ -68,6 +70,7 @@ pub async fn run(args: Args) -> Result<()> {
         is_full: args.full,
         keep: args.keep,
         stale_after: args.stale_after.unwrap_or(usual),
+        owners,
         say,
     };
     let (bytes, spans) =

@@ -5,8 +5,9 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use config::{Cluster, Role};
+use config::{Cluster, Role, Spread};
 use keeper_server::admin;
+use keeper_server::shard_key::ShardMap;
 use membership::{CONFIGURATION_BYTES_MAX, Configuration};
 use net::pki;
 
@@ -49,6 +50,9 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let mut old = ClusterFile::read(&args.config)?;
     let mut new = ClusterFile::new(&committed.text, args.config.clone())?;
+    if args.stored.is_some() {
+        find_spread(&mut new, &old)?;
+    }
     let theirs = new.parse()?;
     // After `replace --old-is-dead`, only this file says where the new keepers are, and
     // declares their site if that is new too.
@@ -90,6 +94,24 @@ pub async fn run(args: Args) -> Result<()> {
     bundle::refresh_existing(&Cluster::load(&args.config)?)?;
     say(format!("{:?} is at version {}.", args.config, committed.version));
     Ok(())
+}
+
+/// Acceptors are not told `spread`. The shard key's check shows whether it is the `old` file's, the
+/// one that `init` writes, or none.
+fn find_spread(new: &mut ClusterFile, old: &ClusterFile) -> Result<()> {
+    let usual: toml_edit::DocumentMut = Spread::default().to_toml().parse()?;
+    let mut fits = Ok(());
+    for spread in [old.document.get("spread"), usual.get("spread"), None] {
+        new.document["spread"] = spread.cloned().unwrap_or_default();
+        fits = new.parse().and_then(|it| ShardMap::load(&it)).map(drop);
+        if fits.is_ok() {
+            break;
+        }
+    }
+    fits.context(
+        "nothing was changed. Acceptors are not told `spread`: if the cluster has that line, write \
+         it at the top of this file as it was",
+    )
 }
 
 /// Nodes never rewrite their `cluster.toml`, so only this tells a new folder what has been revoked.

@@ -4,7 +4,7 @@ use std::io::{IsTerminal, stdin};
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use backup::{Archive, Place, Plan, Reversal, Time};
+use backup::{Archive, Owners, Place, Plan, Reversal, Time};
 use clap::builder::NonEmptyStringValueParser;
 use config::Cluster;
 
@@ -34,7 +34,7 @@ pub struct Args {
     #[command(flatten)]
     guard: PrefixGuard,
     /// Do not ask before overwriting or deleting records under the prefix, using another cluster's, or
-    /// going on without erasures that the backup has lost
+    /// going on without erasures that the backup has lost, or room for the audit trail
     #[arg(long, short)]
     yes: bool,
 }
@@ -42,8 +42,11 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     args.prefix.iter().try_for_each(|it| args.guard.check(it))?;
     let cluster = Cluster::load(&args.config)?;
+    let owners = Owners::of(&args.from, &args.key_file)?;
     let mut plan = Plan::make(Archive::open(args.from, &args.key_file).await?, args.at).await?;
+    owners.check(plan.cluster)?;
     plan.honour_erasures_of(&cluster).await?;
+    plan.check_end().await?;
     if let Some(damage) = &plan.damage {
         ensure!(
             !plan.may_lack_erasures() || args.yes,
@@ -75,6 +78,18 @@ pub async fn run(args: Args) -> Result<()> {
     let (time, origin) = (plan.time, plan.cluster);
     let Some(prefix) = args.prefix else {
         let missing = plan.clients_missing_in(&cluster, say).await?;
+        if let Some(bytes) = plan.audit_bytes_lacking_in(&cluster).await? {
+            ensure!(
+                args.yes,
+                "nothing was changed: the cluster has less room for the audit trail than the old one \
+                 had. To keep all of it, set audit_bytes = \"{}MB\" under [tuning], and `apply` that. \
+                 To drop a part, add --yes",
+                bytes.div_ceil(1_000_000)
+            );
+            say(
+                "Dropping the part of the audit trail that is over audit_bytes. The backup keeps it.",
+            );
+        }
         let revision = plan.revision().await?;
         let (records, next) = backup::restore_all(&mut plan, &cluster, say).await?;
         let records = counted(records as usize, "record");

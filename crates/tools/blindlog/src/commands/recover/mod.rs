@@ -155,7 +155,9 @@ fn recover(args: Args, complaints: &mut Complaints) -> Result<()> {
         file.document["spread"] = logged.document.get("spread").cloned().unwrap_or_default();
     }
     if let Some(latest) = latest.filter(|it| it.version > lost.version) {
-        file.take_clients(&ClusterFile::new(&latest.text, args.config.clone())?);
+        let logged = ClusterFile::new(&latest.text, args.config.clone())?;
+        file.take_clients(&logged);
+        file.take_format(&logged);
         verdicts.push(format!(
             "{} is of version {}, and the log ends with version {}. The clients and their rights \
              are the log's. All else is the file's, so check its nodes and [tuning].",

@@ -151,7 +151,7 @@ func TestABackupThatWasPutBackOrSwappedIsNotRestored(t *testing.T) {
 
 func TestARestoreAsksBeforeItDropsAnyOfTheAuditTrail(t *testing.T) {
 	t.Parallel()
-	s, v := startSite(t, cluster.Options{}), newVault(t)
+	s, v := startSite(t, cluster.Options{Tuning: map[string]any{"audit_bytes": 1 << 30}}), newVault(t)
 	for range 15 {
 		var reads []clientv3.Op
 		for range 100 {

@@ -61,11 +61,16 @@ impl Follower {
     pub async fn run(self, progress: Progress) -> Result<()> {
         let Progress { revision, dated, through, scan, next_page, .. } = progress;
         let changes = spawn(self.clone().follow(revision, dated.max(through.next())));
-        tokio::try_join!(changes, spawn(self.clone().scan(scan)), self.sample(next_page)).map(drop)
+        tokio::try_join!(
+            changes,
+            spawn(self.clone().scan(scan)),
+            self.sample(next_page, revision > 1)
+        )
+        .map(drop)
     }
 
     /// A backup reaches a time only with all the erasures and pages of the trail that came before it.
-    async fn sample(&self, mut next_page: u64) -> Result<()> {
+    async fn sample(&self, mut next_page: u64, mut is_in_use: bool) -> Result<()> {
         let counts = |all: &Erasures| (all.done_in(self.shard), all.begun_in(self.shard));
         let (mut done, mut begun) = counts(&*self.erasures.0.lock().await);
         loop {
@@ -84,7 +89,12 @@ impl Follower {
                 }
                 (done, begun) = counts(&all);
             }
-            let revision = listed.header.context("the answer has no header")?.revision;
+            let mut revision = listed.header.context("the answer has no header")?.revision;
+            // It may be of a load that is yet to be abandoned. A read waits until the shard is open.
+            if revision > 1 && !is_in_use {
+                revision = self.source.revision().await?;
+                is_in_use = revision > 1;
+            }
             self.report(Step::Seen(Moment { time, revision })).await?;
             sleep(SAMPLE_INTERVAL).await;
         }

@@ -66,14 +66,17 @@ impl ClusterFile {
         }
     }
 
+    pub fn take_tuning(&mut self, other: &Self) {
+        let tuning = other.document.get("tuning").and_then(|it| it.clone().into_table().ok());
+        self.document["tuning"] = Item::Table(Table::from_iter(tuning.unwrap_or_default()));
+    }
+
     /// The format decides what a `*` in the clients' rights means. A later one also asks more of
-    /// zones and tuning, so those come with it.
+    /// zones, so that comes with it.
     pub fn take_format(&mut self, other: &Self) {
         let format = |it: &Self| it.document.get("format").and_then(Item::as_integer);
         let Some(later) = format(other).filter(|&it| Some(it) > format(self)) else { return };
         set(&mut self.document, "format", later);
-        let tuning = other.document.get("tuning").and_then(|it| it.clone().into_table().ok());
-        self.document["tuning"] = Item::Table(Table::from_iter(tuning.unwrap_or_default()));
         for zone in
             other.document.get("zone").and_then(Item::as_array_of_tables).into_iter().flatten()
         {

@@ -312,25 +312,27 @@ fn no_range_passes_over_a_key_whose_mark_was_in_an_older_copy_of_another_shard()
 }
 
 #[test]
-fn wildcard_rights_come_with_their_format_into_a_file_of_an_earlier_one() {
+fn an_old_file_gets_the_logs_rights_with_their_format_and_its_tuning() {
     let lost = Site::new();
     let (mut dev, first) = (lost.dev(""), lost.config());
-    lost.configure(|text| text + "\n[[client]]\nname = \"lab\"\nread = [\"patient/*/lab/\"]\n");
+    let lab = "\n[[client]]\nname = \"lab\"\nread = [\"patient/*/lab/\"]\n";
+    let second = first.replace("[tuning]", "[tuning]\naudit_age = \"9years\"") + lab;
+    fs::write(lost.path("cluster.toml"), second).unwrap();
     lost.run("apply").unwrap();
     dev.stop(Signal::TERM);
-    lost.configure(|_| first.replace("format = 3", "format = 2"));
+    fs::write(lost.path("cluster.toml"), first.replace("format = 3", "format = 2")).unwrap();
     let new = lost.successor();
     recover(&lost, &new, &[1, 2, 3, 4, 5, 6, 7]).unwrap();
-    assert!(["patient/*/lab/", "format = 3"].iter().all(|it| new.config().contains(it)));
+    assert!(["patient/*/lab/", "format = 3", "9years"].iter().all(|it| new.config().contains(it)));
 }
 
 #[test]
 fn an_acceptors_configuration_is_fetched_with_the_spread_that_it_lacks() {
     let site = Site::new();
     let _dev = site.dev("--shards 2 --as-init");
-    site.configure(|text| config::without_rights(&text));
+    fs::write(site.path("cluster.toml"), site.config().replace("\nspread = ", "\n# ")).unwrap();
     eventually("a stored configuration", || {
         site.run("fetch --stored data/acceptor-7/directory").is_ok()
     });
-    assert!(site.config().contains("spread = "));
+    assert!(site.config().contains("\nspread = "));
 }

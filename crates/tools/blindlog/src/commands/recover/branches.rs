@@ -10,9 +10,8 @@ use bytes::Bytes;
 use config::Cluster;
 use keeper_server::shard_key::ShardMap;
 use paxos::ShardId;
-use records::Retention;
 
-use super::new_store::NewStore;
+use super::new_store::{ALL_HISTORY, NewStore};
 
 #[derive(Default)]
 pub struct Branches(BTreeSet<Bytes>);
@@ -41,6 +40,6 @@ impl Branches {
         if marks.is_empty() {
             return Ok(());
         }
-        store.execute(marks.into_iter(), Retention::from(&cluster.tuning))
+        store.execute(marks.into_iter(), ALL_HISTORY)
     }
 }

@@ -158,9 +158,10 @@ fn recover(args: Args, complaints: &mut Complaints) -> Result<()> {
         let logged = ClusterFile::new(&latest.text, args.config.clone())?;
         file.take_clients(&logged);
         file.take_format(&logged);
+        file.take_tuning(&logged);
         verdicts.push(format!(
-            "{} is of version {}, and the log ends with version {}. The clients and their rights \
-             are the log's. All else is the file's, so check its nodes and [tuning].",
+            "{} is of version {}, and the log ends with version {}. The clients, their rights \
+             and [tuning] are the log's. All else is the file's, so check its nodes.",
             args.config.display(),
             lost.version,
             latest.version

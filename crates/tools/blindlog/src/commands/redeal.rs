@@ -13,6 +13,7 @@ use crate::admin::consent::Consent;
 use crate::admin::editor::{Editor, Timeout};
 use crate::admin::file;
 use crate::admin::progress::await_leaders;
+use crate::health::survey::Survey;
 use crate::output::say;
 
 #[derive(clap::Args)]
@@ -52,11 +53,7 @@ pub async fn run(args: Args) -> Result<()> {
 
 /// Returns where each shard's log ended before it was asked.
 async fn request(args: &Args) -> Result<Vec<Slot>> {
-    // An acceptor that is about to leave would be given the new shares too.
-    let leaders = await_leaders(&args.config, |survey, _| {
-        let is_still = survey.moves().is_empty() && survey.has_arrived();
-        Ok((!is_still).then(|| format!("first {}", survey.describe_move())))
-    });
+    let leaders = await_leaders(&args.config, |survey, _| Ok(awaited_move(survey)));
     let ends = leaders.await?.iter().map(|leader| leader.applied).collect();
     let mut editor = Editor::begin(&args.config, args.timeout.get(), args.consent).await?;
     let mut draft = editor.draft()?;
@@ -66,7 +63,7 @@ async fn request(args: &Args) -> Result<Vec<Slot>> {
     Ok(ends)
 }
 
-/// Also waits for the opening which says that former acceptors no longer count.
+/// Also waits for any move, and for the opening which says that former acceptors no longer count.
 async fn await_pass(args: &Args, ends: &[Slot]) -> Result<Vec<keeper::Status>> {
     let leaders = await_leaders(&args.config, |survey, leader| {
         let is_passing =
@@ -75,9 +72,15 @@ async fn await_pass(args: &Args, ends: &[Slot]) -> Result<Vec<keeper::Status>> {
             || leader.moving.is_some() && survey.moves().is_empty();
         let describe =
             || survey.describe_pass().unwrap_or("waiting for the leader's next step".into());
-        Ok((is_passing || is_settling).then(describe))
+        Ok((is_passing || is_settling).then(describe).or_else(|| awaited_move(survey)))
     });
     leaders.await
+}
+
+/// An acceptor that is leaving is given the new shares too, and counts as former only once it has left.
+fn awaited_move(survey: &Survey) -> Option<String> {
+    let is_still = survey.moves().is_empty() && survey.has_arrived();
+    (!is_still).then(|| format!("first {}", survey.describe_move()))
 }
 
 fn is_redealing(leader: &keeper::Status) -> bool {

@@ -195,10 +195,14 @@ impl Running {
         self.0.try_wait().unwrap().is_none()
     }
 
-    pub fn stop(&mut self, signal: Signal) -> ExitStatus {
+    pub fn signal(&mut self, signal: Signal) {
         if self.is_alive() {
             kill_process(Pid::from_child(&self.0), signal).unwrap();
         }
+    }
+
+    pub fn stop(&mut self, signal: Signal) -> ExitStatus {
+        self.signal(signal);
         self.0.wait().unwrap()
     }
 }

@@ -193,7 +193,11 @@ impl Need<'_> {
             Self::Request(Request::Put(put)) => may_put(client, put),
             Self::Request(Request::DeleteRange(delete)) => may_delete(client, delete),
             Self::Request(Request::Txn(txn)) => may_transact(client, txn),
-            Self::Watch(watch) => may_read(client, &watch.key, &watch.range_end),
+            Self::Watch(watch) => {
+                // It passes erasures, and is told the bounds of large deletes.
+                require(client.admin || watch.last_revision <= 0, "watch as a backup does")?;
+                may_read(client, &watch.key, &watch.range_end)
+            }
         }
     }
 }
@@ -228,4 +232,20 @@ fn may_read(client: &Client, key: &[u8], range_end: &[u8]) -> Verdict {
 
 fn require(holds: bool, right: &'static str) -> Verdict {
     if holds { Ok(()) } else { Err(right) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_administrator_watches_as_a_backup_does() {
+        let may_watch = |admin: bool, last_revision| {
+            let client = serde_json::json!({ "name": "a", "read": ["a/"], "admin": admin });
+            let watch =
+                WatchCreateRequest { key: "a/1".into(), last_revision, ..Default::default() };
+            Need::Watch(&watch).check(&serde_json::from_value(client).unwrap()).is_ok()
+        };
+        assert!(may_watch(false, 0) && may_watch(true, 9) && !may_watch(false, 9));
+    }
 }

@@ -72,7 +72,7 @@ impl Appender {
             self.close()?;
             // A file for old values is often closed soon, and would waste a recycled one.
             let is_newest = address.slot >= self.values.end();
-            self.begin(address.slot, End::Open, if is_newest { file_bytes } else { 0 })?;
+            self.begin(address.slot, End::Open, if is_newest { file_bytes } else { 0 }, false)?;
             let file = self.output.as_ref().expect("just begun").file.clone();
             self.values.0.folder.disk.sync_names()?;
             self.values.0.add_open(file);
@@ -118,10 +118,16 @@ impl Appender {
     }
 
     /// Returns how long the file is already.
-    pub(crate) fn begin(&mut self, first: Slot, end: End, expected_bytes: u64) -> Result<u64> {
+    pub(crate) fn begin(
+        &mut self,
+        first: Slot,
+        end: End,
+        expected_bytes: u64,
+        is_old: bool,
+    ) -> Result<u64> {
         let shared = &self.values.0;
         let (serial, salt) = (shared.take_serial(), Salt::draw(&*shared.folder.disk)?);
-        let name = Name { first, end, serial, salt, is_old: false };
+        let name = Name { first, end, serial, salt, is_old };
         let text = name.to_string();
         let handle = shared.folder.disk.create(&text, expected_bytes)?;
         let (recycled_bytes, is_cached) = (handle.length()?, handle.is_cached());

@@ -131,6 +131,11 @@ impl Compactor {
         self.has_news |= self.conversion.as_mut().is_some_and(|it| it.earn(bytes));
     }
 
+    /// Whether there is room for old payloads to grow as they are converted.
+    pub fn allow_lengthening(&mut self, is_allowed: bool) {
+        self.conversion.iter_mut().for_each(|it| it.may_lengthen = is_allowed);
+    }
+
     /// Of the values in `range`, only the ascending `live` ones are needed, now or ever again.
     /// Returns those of them that are absent.
     pub fn release(&mut self, range: Range<Address>, live: &[Address]) -> Result<Vec<Address>> {
@@ -173,6 +178,7 @@ impl Compactor {
         &mut self,
         slots: Range<Slot>,
         live: impl Iterator<Item = Address>,
+        only_old_files: bool,
     ) -> Result<Slot> {
         assert!(self.can_purge());
         let end = slots.end.min(self.values.0.next_start(slots.start));
@@ -181,9 +187,10 @@ impl Compactor {
         let purged = &mut self.conversion.as_mut().expect("it is converting").purged;
         purged.clear();
         for file in self.values.0.overlapping(range) {
-            let is_open = file.state.read().name.is_some_and(|it| it.end == End::Open);
             // The owner has closed those that were open when these values died.
-            if !is_open && file.has_remains(&self.values.0.folder)? {
+            let is_spared = (file.state.read().name)
+                .is_some_and(|it| it.end == End::Open || only_old_files && !it.is_old);
+            if !is_spared && file.has_remains(&self.values.0.folder)? {
                 purged.push(file);
             }
         }
@@ -337,7 +344,7 @@ impl Compactor {
         // Writers must not wait for garbage that no compaction would free.
         self.set_ceiling(if chosen.is_some() { self.garbage_bytes } else { 0 });
         self.advise_disk(chosen.is_some() && need >= Need::Due);
-        let mut earned_bytes = 0.0;
+        let (mut earned_bytes, mut stays_old) = (0.0, false);
         if let Some(conversion) = &mut self.conversion
             && conversion.takes_turn(chosen.is_some())
         {
@@ -345,6 +352,8 @@ impl Compactor {
             if let Some(at) = conversion.choose(&files, free_bytes / 2) {
                 // It has a pace of its own.
                 (chosen, earned_bytes) = (Some((at..at + 1).into()), f64::INFINITY);
+                stays_old = !conversion.may_lengthen
+                    && files[at].state.read().name.is_some_and(|it| it.is_old);
             }
         }
         let Some(chosen) = chosen else {
@@ -353,6 +362,7 @@ impl Compactor {
         };
         let copier = self.copier.as_mut().expect("it is not lent");
         let donor = chosen.has_donor.then(|| &files[chosen.sources.end]);
+        copier.stays_old = stays_old;
         let cost = copier.begin(&files[chosen.sources], donor)?;
         (self.plan, self.has_news) = (Plan { cost, due_from: None, earned_bytes }, true);
         self.renew_pace();

@@ -15,8 +15,10 @@ pub type Convert = Box<dyn Fn(&[u8]) -> io::Result<Cow<[u8]>> + Send>;
 pub(crate) struct Conversion {
     /// Files are begun while this is above zero.
     credit_bytes: i64,
-    /// No old file is ever made, so this stays true.
+    /// An old file is made only from another, so this stays true.
     is_done: bool,
+    /// Without it files are only purged, and keep their form.
+    pub may_lengthen: bool,
     had_last_turn: bool,
     /// Their dead values must leave the disk. Any compaction of them will do.
     pub purged: Vec<Arc<ValueFile>>,
@@ -35,7 +37,13 @@ impl Values {
 
 impl Conversion {
     pub fn new() -> Self {
-        Self { credit_bytes: 0, is_done: false, had_last_turn: false, purged: Vec::new() }
+        Self {
+            credit_bytes: 0,
+            is_done: false,
+            may_lengthen: true,
+            had_last_turn: false,
+            purged: Vec::new(),
+        }
     }
 
     pub fn is_purging(&self) -> bool {
@@ -75,6 +83,6 @@ impl Conversion {
     }
 
     fn is_due(&self) -> bool {
-        (!self.is_done || self.is_purging()) && self.credit_bytes > 0
+        (!self.is_done && self.may_lengthen || self.is_purging()) && self.credit_bytes > 0
     }
 }

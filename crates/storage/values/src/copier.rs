@@ -31,6 +31,8 @@ pub struct Copier {
     /// A step reads about this much, which takes a disk a few milliseconds. Made when first needed.
     buffer: Option<WriteBuffer>,
     convert: Option<Convert>,
+    /// Whether the next compaction copies a file of version 2 into another, as it is.
+    pub(crate) stays_old: bool,
     running: Option<Compaction>,
     pace: Pace,
     pub(crate) found_disk_full: bool,
@@ -94,7 +96,16 @@ impl Compaction {
 impl Copier {
     pub(crate) fn new(values: Values, convert: Option<Convert>) -> Self {
         let (output, pace) = (values.appender(), Pace::default());
-        Self { values, output, buffer: None, convert, running: None, pace, found_disk_full: false }
+        Self {
+            values,
+            output,
+            buffer: None,
+            convert,
+            stays_old: false,
+            running: None,
+            pace,
+            found_disk_full: false,
+        }
     }
 
     /// False also while a compaction rests.
@@ -157,7 +168,10 @@ impl Copier {
         let mut survivor_bytes = survivors.iter().map(|copy| copy.cell.stored_bytes()).sum();
         if let Some(first) = survivors.iter().chain(&given).map(|it| it.cell.address.slot).min() {
             let wanted_bytes = donor.map_or(survivor_bytes, |_| shared.options.file_bytes);
-            let length = self.output.begin(first, End::Partial, wanted_bytes)?.max(wanted_bytes);
+            let length = self
+                .output
+                .begin(first, End::Partial, wanted_bytes, self.stays_old)?
+                .max(wanted_bytes);
             shared.partial_bytes.store(length, Ordering::Relaxed);
             let fitting = given.iter().map(|copy| copy.cell.stored_bytes()).take_while(|bytes| {
                 let fits = survivor_bytes + bytes <= length - length / TABLE_MARGIN_DIVISOR;
@@ -266,8 +280,8 @@ impl Copier {
             if let Some(payload) = payload
                 && copied.replace(copy.cell.address) != Some(copy.cell.address)
             {
-                let converted =
-                    self.convert.as_ref().map(|convert| convert(payload)).transpose()?;
+                let convert = self.convert.as_ref().filter(|_| !self.stays_old);
+                let converted = convert.map(|convert| convert(payload)).transpose()?;
                 self.output.put(copy.cell.address, &[converted.as_deref().unwrap_or(payload)])?;
                 meters::COMPACTED_BYTES.inc_by(copy.cell.stored_bytes());
             }

@@ -53,17 +53,12 @@ impl Collector {
             compactor: shared.entries.values.compactor(),
             releaser: Releaser::default(),
             released_to: Slot(0),
-            purge: shared
-                .options
-                .sealer
-                .includes_key()
-                .then(|| Purge::open(&shared))
-                .transpose()?,
+            purge: Purge::is_needed(&shared).then(|| Purge::open(&shared)).transpose()?,
             shared,
         })
     }
 
-    /// No file has the key of a value that died below this slot, beside that value.
+    /// No file of values can by itself yield one that died below this slot.
     pub fn purged_below(&self) -> Slot {
         self.purge.as_ref().map_or(Slot::LIMIT, |it| it.done_below)
     }
@@ -176,8 +171,16 @@ impl Collector {
     /// stops well before the store would be low on space.
     pub fn tick(&mut self, elapsed: Duration) {
         self.compactor.tick(elapsed);
+        if self
+            .purge
+            .take_if(|_| self.compactor.can_purge() && !Purge::is_needed(&self.shared))
+            .is_some()
+        {
+            self.shared.entries.values.files.allow_recycling(true);
+        }
         let has_room = self.shared.space.lock().ample_bytes > 0;
-        if self.inventory.is_some() && (has_room || self.compactor.is_purging()) {
+        self.compactor.allow_lengthening(has_room);
+        if self.inventory.is_some() {
             self.compactor
                 .allow_conversion((v8::CONVERSION_BYTES_PER_SECOND * elapsed.as_secs_f64()) as u64);
         }

@@ -1,8 +1,9 @@
 //! A [`Purge`] takes the dead values out of a keeper's files, after each pass over the headers.
 //!
-//! Only `shamir` needs it, where a value's key lies beside the value. It goes through the files in the
-//! order of their slots, and has each rewritten that holds a dead one. The name of an empty file says
-//! which deaths the last one covered. One that a restart interrupts begins again.
+//! `shamir` needs it, where a value's key lies beside the value, and so do files of format v8, whose
+//! values are in the clear. It goes through those files in the order of their slots, and has each
+//! rewritten that holds a dead value. The name of an empty file says which deaths the last one covered.
+//! One that a restart interrupts begins again.
 
 use paxos::{Address, Slot};
 use values::Compactor;
@@ -26,6 +27,10 @@ struct Run {
 }
 
 impl Purge {
+    pub fn is_needed(shared: &Shared) -> bool {
+        shared.options.sealer.includes_key() || shared.entries.values.files.old_bytes() > 0
+    }
+
     pub fn open(shared: &Shared) -> Result<Self> {
         let slot = |(name, _): (String, _)| name.strip_suffix(EXTENSION)?.parse().ok().map(Slot);
         let found = shared.disk.list()?.into_iter().filter_map(slot).min();
@@ -61,7 +66,9 @@ impl Purge {
     pub fn step(&mut self, live: &Live, compactor: &mut Compactor, shared: &Shared) -> Result<()> {
         let Some(Run { goal, next: Some(next) }) = &mut self.running else { return Ok(()) };
         if next < goal {
-            *next = compactor.purge(*next..*goal, live.iter_from(Address::first_of(*next)))?;
+            let (live, only_old_files) =
+                (live.iter_from(Address::first_of(*next)), !shared.options.sealer.includes_key());
+            *next = compactor.purge(*next..*goal, live, only_old_files)?;
             return Ok(());
         }
         let [old, new] = [self.done_below, *goal].map(|it| format!("{:016}{EXTENSION}", it.0));

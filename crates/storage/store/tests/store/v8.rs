@@ -11,10 +11,10 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use segments::{Disk, MemoryDisk};
 use store::index::MemoryIndex;
-use store::{Folder, Options, Store, View};
+use store::{Folder, Options, Pass, Store, View};
 
 use crate::rig::{Rig, in_memory};
-use crate::script::contents;
+use crate::script::{Step, contents, delete};
 use crate::values::{overwrite, scaled};
 
 const ROWS: usize = 100;
@@ -59,7 +59,10 @@ fn shows_a_record(disk: &MemoryDisk, rig: &Rig) -> bool {
         let created = store::created_values(entry).unwrap().into_iter();
         created.map(|it| entry.value(it.address).unwrap().body.open(&it.key).unwrap())
     }));
-    let pieces = std::collections::HashSet::<_>::from_iter(pieces.iter().map(|it| &it[..32]));
+    holds_any(disk, pieces.iter().map(|it| &it[..32]).collect())
+}
+
+fn holds_any(disk: &MemoryDisk, pieces: std::collections::HashSet<&[u8]>) -> bool {
     disk.list().unwrap().iter().any(|(name, length)| {
         let bytes = disk.open(name).unwrap().read_at(0, *length as usize).unwrap();
         bytes.windows(32).any(|it| pieces.contains(it))
@@ -123,6 +126,33 @@ fn the_padding_of_sealed_values_does_not_make_a_store_low_on_space() {
         assert!(!store.reader.usage().low_on_space);
     }
     assert_whole(&store, &rig);
+}
+
+#[test]
+fn a_pass_takes_dead_values_out_of_old_files_that_have_no_room_to_be_converted() {
+    for sharing in [Sharing::Ssms, Sharing::Shamir] {
+        let (mut rig, disk, index) = written_by_v8(sharing, 0..0);
+        let used_bytes: u64 = disk.list().unwrap().iter().map(|it| it.1).sum();
+        let options = Options { quota_bytes: Some(used_bytes * 5 / 4), ..rig.options.clone() };
+        rig.resume(Folder::new(disk.clone(), index, options).open().unwrap());
+        rig.settle();
+        let mut erased = rig.committed.clone();
+        rig.write(vec![delete(7), delete(63)]);
+        erased.retain(|key, _| !rig.committed.contains_key(key));
+        let pieces = || erased.values().map(|(_, body)| &body[..32]).collect();
+        assert!(holds_any(&disk, pieces()));
+
+        rig.write(vec![Step::BeginPass(Pass::Headers)]);
+        let end = rig.reader.applied();
+        assert!((0..100).any(|_| {
+            rig.idle();
+            rig.pass(Duration::from_secs(10));
+            rig.reader.purged_below() >= end
+        }));
+        assert!(!holds_any(&disk, pieces()), "{sharing:?}: a dead value is in the clear");
+        assert!(value_files(&disk).iter().all(|name| name.contains(".v2.")));
+        assert!(contents(&rig.reader.snapshot()).unwrap() == rig.committed);
+    }
 }
 
 #[test]

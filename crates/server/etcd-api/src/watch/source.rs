@@ -367,12 +367,13 @@ impl Local<'_> {
         let reader = self.keeper.read().await.map_err(errors::refused)?.into_reader();
         let read = self.read(&self.api.quota.short_threads, move || {
             let snapshot = reader.snapshot();
-            records::watch::revision(&snapshot).map(|revision| (snapshot, revision))
+            let erased_up_to = records::watch::erased_up_to(&snapshot)?;
+            records::watch::revision(&snapshot).map(|revision| (snapshot, revision, erased_up_to))
         });
-        let (snapshot, revision) = read.await.map_err(errors::failed)?;
+        let (snapshot, revision, erased_up_to) = read.await.map_err(errors::failed)?;
         let mut tail = self.place().lock();
         tail.take_if(|tail| tail.has_ended());
-        tail.iter().for_each(|tail| tail.renew());
+        tail.iter().for_each(|tail| tail.renew(erased_up_to));
         let start = || Tail::start(self.keeper.clone(), store, snapshot.clone(), revision);
         Ok((tail.get_or_insert_with(start).clone(), snapshot.into_reader()))
     }

@@ -40,6 +40,8 @@ struct State {
     /// No older than `recent`.
     snapshot: Snapshot,
     recent: Recent,
+    /// As of the last watch to begin, which may have been told of later changes than a hidden delete.
+    erased_up_to: i64,
     sleepers: Sleepers,
     used_at: Instant,
 }
@@ -58,8 +60,13 @@ impl Tail {
     pub fn start(keeper: Handle, store: u32, snapshot: Snapshot, revision: i64) -> Arc<Self> {
         // The state's snapshot may be renewed before the task first runs, so that gets its own.
         let (recent, from) = (Recent::after(revision), (snapshot.clone(), revision));
-        let state =
-            State { snapshot, recent, sleepers: Sleepers::default(), used_at: Instant::now() };
+        let state = State {
+            snapshot,
+            recent,
+            erased_up_to: 0,
+            sleepers: Sleepers::default(),
+            used_at: Instant::now(),
+        };
         let tail = Arc::new(Self(Mutex::new(Some(state))));
         tokio::spawn(tail.clone().run(keeper, store, from));
         tail
@@ -70,8 +77,11 @@ impl Tail {
     }
 
     /// No later page has what was erased before the call, even if the tail is behind.
-    pub fn renew(&self) {
-        _ = self.with(|state| state.snapshot = state.snapshot.renewed());
+    pub fn renew(&self, erased_up_to: i64) {
+        _ = self.with(|state| {
+            state.snapshot = state.snapshot.renewed();
+            state.erased_up_to = state.erased_up_to.max(erased_up_to);
+        });
     }
 
     /// What [`records::watch::page`] needs for a page from `revision` on.
@@ -86,6 +96,7 @@ impl Tail {
         impatience: impl Future<Output = ()>,
     ) -> Result<Lull, Status> {
         let sleep = self.with(|state| match state.recent.quiet_until(watch) {
+            _ if watch.start_revision <= state.erased_up_to => Err(watch.start_revision - 1),
             quiet_until if quiet_until < state.recent.revision() => Err(quiet_until),
             _ => Ok(state.sleepers.add(watch.clone())),
         })?;

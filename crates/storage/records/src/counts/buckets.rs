@@ -76,6 +76,11 @@ impl Buckets {
         buckets
     }
 
+    /// One bucket that has not been counted.
+    pub fn unknown() -> Self {
+        Self::new(usize::MAX, &[])
+    }
+
     /// The most rows in a bucket. A count scans two buckets and adds up the others, so it is cheapest
     /// if this grows with their number. It reaches 8,192 at some 200 million keys.
     pub fn rows_max(&self) -> usize {

@@ -1,6 +1,8 @@
 //! A [`Counter`] answers for one request how many records a range has at one revision, and where.
 //!
-//! It scans whatever the [`Counts`] do not know, so they only ever save time.
+//! It scans whatever the [`Counts`] do not know, so they only ever save time. They are shared, and an
+//! erasure may have got further in them than in the view, or the other way round. So each look at
+//! them checks, under their lock, that both [agree](Queue::agrees_with) on the revision in question.
 
 use bytes::Bytes;
 use parking_lot::MutexGuard;
@@ -8,6 +10,7 @@ use store::{Error, KEY_WORK, View};
 
 use super::Counts;
 use super::buckets::{BUCKETS_AT_ONCE, Buckets, Stretch, ends_by};
+use crate::erasure::Queue;
 use crate::rows::{Counters, Latest, Stamp, Version};
 
 /// Adding a bucket costs about this much at the newest revision, and a key's work at a past one.
@@ -16,6 +19,14 @@ const BUCKET_WORK: u64 = KEY_WORK / 32;
 pub struct Counter<'a, V> {
     view: &'a V,
     counters: &'a Counters,
+    revision: i64,
+}
+
+/// The counts, as one view may use them at one revision.
+struct Usable<'a> {
+    counts: &'a Counts,
+    /// The view's.
+    erasures: Queue,
     revision: i64,
 }
 
@@ -37,15 +48,14 @@ impl<'a, V: View> Counter<'a, V> {
     }
 
     pub fn count(&self, from: Bytes, to: Option<&[u8]>) -> Result<i64, Error> {
-        let Some((counts, committed)) = self.counts() else {
-            return self.scan(&from, to, self.revision);
-        };
+        let Some(counts) = &self.counts()? else { return self.scan(&from, to, self.revision) };
+        let committed = counts.revision;
         // A range that covers no whole bucket needs no counts, and so no correction either.
-        let mut last = self.stretch(counts, (&from, to), committed, |_| true)?;
+        let mut last = self.stretch(counts, (&from, to), |_| true)?;
         if let Stretch { count: None, end: Some(fence), .. } = &last
             && ends_by(Some(fence), to)
         {
-            last = self.stretch(counts, (fence, to), committed, |_| true)?;
+            last = self.stretch(counts, (fence, to), |_| true)?;
         }
         if last.count.is_none() && !ends_by(last.end.as_ref(), to) {
             return self.scan(&from, to, self.revision);
@@ -53,8 +63,7 @@ impl<'a, V: View> Counter<'a, V> {
         let mut count = self.gains_after(committed, &from, to)?.iter().sum();
         let mut next = Some(from);
         while let Some(from) = next.filter(|from| to.is_none_or(|to| **from < *to)) {
-            let Stretch { end, count: known, .. } =
-                self.stretch(counts, (&from, to), committed, |_| true)?;
+            let Stretch { end, count: known, .. } = self.stretch(counts, (&from, to), |_| true)?;
             let scan_to = if ends_by(end.as_ref(), to) { end.as_deref() } else { to };
             count += known.map_or_else(|| self.scan(&from, scan_to, committed), Ok)?;
             next = end;
@@ -69,12 +78,13 @@ impl<'a, V: View> Counter<'a, V> {
         from: &Bytes,
         to: Option<&[u8]>,
     ) -> Result<Bytes, Error> {
-        let Some((counts, committed)) = self.counts() else { return Ok(from.clone()) };
+        let Some(counts) = self.counts()? else { return Ok(from.clone()) };
+        let committed = counts.revision;
         let mut wanted = i64::try_from(wanted).unwrap_or(i64::MAX);
         let (mut end, mut is_corrected) = (to.map(Bytes::copy_from_slice), false);
         loop {
             let reach = |buckets: &Buckets| buckets.reach_back(end.as_deref(), committed, wanted);
-            let (fence, records) = with_buckets(counts, reach);
+            let (fence, records) = counts.read(reach);
             if fence <= from {
                 return Ok(from.clone());
             }
@@ -95,11 +105,14 @@ impl<'a, V: View> Counter<'a, V> {
         Rows { counter: self, to, scan: None, rest: Some(from) }
     }
 
-    /// With the revision to ask them about. A transaction is ahead of them by what is not yet committed.
-    fn counts(&self) -> Option<(&'a Counts, i64)> {
-        let counts = Counts::of(self.view)?;
-        let committed = counts.revision(self.view)?.min(self.revision);
-        (committed >= self.counters.compacted).then_some((counts, committed))
+    /// A transaction is ahead of them by what is not yet committed.
+    fn counts(&self) -> Result<Option<Usable<'a>>, Error> {
+        let Some(counts) = Counts::of(self.view) else { return Ok(None) };
+        let (erasures, state) = (Queue::load(self.view)?, counts.state.lock());
+        let Some(committed) = state.revision.min(Some(self.revision)) else { return Ok(None) };
+        let has_later_versions = committed >= self.counters.compacted
+            && erasures.agrees_with(&state.erasures, committed);
+        Ok(has_later_versions.then_some(Usable { counts, erasures, revision: committed }))
     }
 
     /// Of each version in the range that is newer than `committed`.
@@ -130,13 +143,13 @@ impl<'a, V: View> Counter<'a, V> {
         mut from: Bytes,
         to: Option<&[u8]>,
     ) -> Result<Option<(Bytes, Option<Bytes>)>, Error> {
-        let Some((counts, _)) = self.counts().filter(|it| it.1 == self.revision) else {
+        let Some(counts) = &self.counts()?.filter(|it| it.revision == self.revision) else {
             return Ok(Some((from, None)));
         };
         while to.is_none_or(|to| *from < *to) {
-            match self.stretch(counts, (&from, to), self.revision, |count| count == 0)? {
+            match self.stretch(counts, (&from, to), |count| count == 0)? {
                 Stretch { count: None, .. } => {
-                    let end = with_buckets(counts, |it| it.scan_end((&from, to), self.revision));
+                    let end = counts.read(|it| it.scan_end((&from, to), self.revision));
                     return Ok(Some((from, end)));
                 }
                 Stretch { end: None, .. } => break,
@@ -148,12 +161,11 @@ impl<'a, V: View> Counter<'a, V> {
 
     fn stretch(
         &self,
-        counts: &Counts,
+        counts: &Usable,
         range: (&[u8], Option<&[u8]>),
-        revision: i64,
         is_wanted: impl Fn(i64) -> bool,
     ) -> Result<Stretch, Error> {
-        let stretch = with_buckets(counts, |buckets| buckets.stretch(range, revision, is_wanted));
+        let stretch = counts.read(|buckets| buckets.stretch(range, counts.revision, is_wanted));
         self.charge(stretch.buckets).map(|()| stretch)
     }
 
@@ -186,10 +198,15 @@ impl<V: View> Rows<'_, V> {
     }
 }
 
-/// Hands the lock to the applier if that waits, although the caller may want it again at once.
-fn with_buckets<T>(counts: &Counts, read: impl FnOnce(&Buckets) -> T) -> T {
-    let state = counts.state.lock();
-    let result = read(&state.buckets);
-    MutexGuard::unlock_fair(state);
-    result
+impl Usable<'_> {
+    /// Hands the lock to the applier if that waits, although the caller may want it again at once.
+    fn read<T>(&self, read: impl FnOnce(&Buckets) -> T) -> T {
+        let state = self.counts.state.lock();
+        let result = match self.erasures.agrees_with(&state.erasures, self.revision) {
+            true => read(&state.buckets),
+            false => read(&Buckets::unknown()),
+        };
+        MutexGuard::unlock_fair(state);
+        result
+    }
 }

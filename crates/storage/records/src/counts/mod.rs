@@ -104,13 +104,6 @@ impl Counts {
         self.state.lock().inserts.from(from).next()
     }
 
-    /// None too if `view` is a transaction in which an erasure has got further than the counts know.
-    fn revision(&self, view: &impl View) -> Option<i64> {
-        let State { revision, erasures, .. } = *self.state.lock();
-        let is_known = || Queue::load(view).is_ok_and(|it| it.edits <= erasures.edits);
-        revision.filter(|_| !erasures.is_busy() || is_known())
-    }
-
     /// Counts some buckets or their first parts, if any is due. Returns the work that it took.
     fn recount_next(&self, store: &Reader) -> Result<Option<u64>, Error> {
         let due = self.state.lock().begin_recounts();
@@ -138,12 +131,12 @@ impl Counts {
 impl Derived for Counts {
     fn follow(&self, writes: &mut dyn Iterator<Item = Head<'_>>) {
         let mut state = self.state.lock();
-        let mut revision = None;
+        let (mut revision, mut erasures) = (None, Vec::new());
         for (number, write) in writes.filter_map(Write::of).enumerate() {
             match write {
                 Write::Revision(after) => revision = Some(after),
                 Write::Loading => return state.forget_all(),
-                Write::Erasure(news) => state.note_erasure(*news),
+                Write::Erasure(news) => erasures.push(*news),
                 Write::Forgotten(key) => state.change(key, Change::RowGone),
                 Write::Version { stamp, key, effect } => state.note_version(stamp, key, effect),
             }
@@ -152,6 +145,8 @@ impl Derived for Counts {
                 MutexGuard::bump(&mut state);
             }
         }
+        // Under one lock with the revision: an erasure voids up to a revision of this very batch.
+        erasures.into_iter().for_each(|news| state.note_erasure(news));
         state.revision = state.revision.max(revision);
     }
 
@@ -299,9 +294,12 @@ impl State {
 
 #[cfg(test)]
 mod tests {
+    use prost::Message;
+
     use super::buckets::Bucket;
     use super::timeline::Timeline;
     use super::*;
+    use crate::rows::{Facts, encode};
 
     /// One bucket of ten records at revision 5, whose rows are being read.
     fn splitting() -> State {
@@ -352,6 +350,37 @@ mod tests {
         state.change(b"", Change::VoidBefore(8));
         finish(state);
         assert_eq!([7, 8].map(|it| counts_at(state, it)), [[None; 3], [3, 3, 7].map(Some)]);
+    }
+
+    /// One batch has many puts at revision 6, and an erasure's delete at 7.
+    #[test]
+    fn the_maintainer_may_get_its_turn_within_a_batch_that_erases() {
+        let saved =
+            postcard::to_stdvec(&(FORMAT, 5i64, 0u8, (&b""[..], 0usize, Some((5i64, 0i64)))));
+        let options = Options::new(Default::default(), Default::default(), &Default::default());
+        let derived = derive(&options, &saved.unwrap());
+        let counts: &Counts = (&*derived as &dyn Any).downcast_ref().unwrap();
+
+        let erasure = etcd_proto::Erasure { prefix: "a".into(), newest: 7, ..Default::default() };
+        let version = |revision: i64, change: u32, facts: Option<Facts>| {
+            let row_key = [&b"v"[..], &revision.to_be_bytes(), &change.to_be_bytes()].concat();
+            (row_key, encode(&(format!("a{change}"), facts, 0usize)).to_vec())
+        };
+        let mut rows = vec![(b"e\0\0\0\0\0\0\0\0".to_vec(), erasure.encode_to_vec())];
+        let facts = Facts { create_revision: 6, version: 1, ..Facts::default() };
+        rows.extend((0..300).map(|it| version(6, it, Some(facts))).chain([version(7, 0, None)]));
+        std::thread::scope(|scope| {
+            counts.follow(&mut rows.iter().enumerate().map(|(number, (key, head))| {
+                if number == 1 {
+                    scope.spawn(|| counts.state.lock().buckets.forget_before(6, b""));
+                    // It is then waiting for the lock.
+                    std::thread::sleep(std::time::Duration::from_millis(100));
+                }
+                (&key[..], Some(&head[..]))
+            }));
+        });
+        let timeline = counts.state.lock().buckets.around(b"").1.timeline.clone().unwrap();
+        assert_eq!(timeline.plus(1, &Timeline::new(5, 0, [])).count_at(7), Some(299));
     }
 
     #[test]

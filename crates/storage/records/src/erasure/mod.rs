@@ -45,7 +45,7 @@ pub(crate) struct Queue {
     /// Rises whenever history changes, which outdates what was worked out from it.
     pub edits: u64,
     /// The last revision that has lost a change.
-    newest: i64,
+    pub newest: i64,
 }
 
 /// What a write to the map says about erasures.
@@ -90,8 +90,14 @@ pub(crate) fn execute(command: Bytes, tx: &mut Transaction) -> Result<Bytes, Fai
         |it| rejection::accept(&ErasuresResponse { erasures: vec![it], ..Default::default() });
     let queue = Queue::load(tx)?;
     for number in queue.begun.saturating_sub(REMEMBERED_IDS)..queue.begun {
-        let earlier = load(tx, number)?;
+        let mut earlier = load(tx, number)?;
         if (earlier.id, &earlier.prefix) == (request.id, &request.prefix) {
+            // Release 0.2.0 stored no slot. The present one will do, with a pass that reaches it.
+            if number < queue.done && earlier.slot == 0 {
+                earlier.slot = tx.slot().0;
+                save(&earlier, tx);
+                Queue { passed: queue.passed.min(number), ..queue }.save(tx);
+            }
             return Ok(reply(earlier));
         }
     }
@@ -123,6 +129,11 @@ impl Queue {
 
     pub fn is_busy(&self) -> bool {
         self.done < self.begun
+    }
+
+    /// Whether both states of the store have the same records at `revision`, and the same changes after it.
+    pub fn agrees_with(&self, other: &Self, revision: i64) -> bool {
+        self.edits == other.edits || revision >= self.newest.max(other.newest)
     }
 
     pub fn or_later(self, other: Self) -> Self {

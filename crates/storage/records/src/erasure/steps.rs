@@ -101,7 +101,7 @@ impl Step<'_> {
         }
         let is_done = self.cursors.orphans.is_empty();
         if let Some(revision) = self.cursors.emptied_at.take_if(|_| is_done) {
-            erasure.revision = revision;
+            (erasure.revision, erasure.slot) = (revision, self.tx.slot().0);
             self.queue.done += 1;
         }
         self.queue.edits += 1;

@@ -11,6 +11,11 @@ use crate::erasure;
 pub const MISSED_ERASURE: &str =
     "blindlog: records in this range have been erased, along with the news of their deletion";
 
+/// The last revision from which an erasure has taken a change. A watch must skip none up to there.
+pub fn erased_up_to(view: &impl View) -> Result<i64, Error> {
+    Ok(erasure::Queue::load(view)?.newest)
+}
+
 pub struct Erased(Vec<Erasure>);
 
 impl Erased {
@@ -25,14 +30,24 @@ impl Erased {
             .any(|it| change.stamp.revision <= it.newest && change.key.starts_with(&it.prefix))
     }
 
+    /// Such a watch must be served from the history. The log's last batches may have deletes that the
+    /// sweep took before the erasure, and [`Self::barrier`] knows nothing of those.
+    pub fn concerns(&self, watch: &WatchCreateRequest) -> bool {
+        self.meeting(watch).next().is_some()
+    }
+
     /// The first revision that `watch` must not pass: its client may hold a record whose delete is gone.
-    /// A backup reads the erasures themselves.
     pub fn barrier(&self, watch: &WatchCreateRequest) -> Option<i64> {
-        let concerns = |it: &&Erasure| {
+        let was_seen = |it: &&Erasure| it.revision == 0 || it.oldest < watch.start_revision;
+        self.meeting(watch).filter(was_seen).map(|it| it.newest).min()
+    }
+
+    /// A backup reads the erasures themselves.
+    fn meeting(&self, watch: &WatchCreateRequest) -> impl Iterator<Item = &Erasure> {
+        self.0.iter().filter(|it| {
             (watch.key.starts_with(&it.prefix) || is_in_range(&it.prefix, watch))
-                && (it.revision == 0 || it.oldest < watch.start_revision)
-        };
-        self.0.iter().filter(concerns).map(|it| it.newest).min().filter(|_| !is_backup(watch))
+                && !is_backup(watch)
+        })
     }
 
     /// A backup wants proof that it has missed no revision. So for each of these that may have been

@@ -24,7 +24,7 @@ use crate::rows::{Counters, Facts, Latest, Record, Stamp, Version};
 use crate::{Budget, Failure, check_range, deletion};
 pub use encoded::EncodedPage;
 use erased::Erased;
-pub use erased::MISSED_ERASURE;
+pub use erased::{MISSED_ERASURE, erased_up_to};
 pub use recent::{Recent, Run};
 
 /// A full page ends with the first revision that takes it past either of these.
@@ -232,7 +232,7 @@ fn visit_page(
         visit(event)
     };
     let page = Page { view, watch, erased, compacted: counters.compacted, page_bytes, visit };
-    if let Some(recent) = recent {
+    if let Some(recent) = recent.filter(|_| !page.erased.concerns(watch)) {
         return page.fill(recent.changes(watch.start_revision).map(Ok), recent.revision());
     }
     let first = first_revision(view, &counters, watch)?;

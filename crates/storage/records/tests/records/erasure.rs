@@ -15,13 +15,13 @@ use crate::counts::{open, options};
 use crate::rig::*;
 use crate::watch::{page, pages, told, watch};
 
-fn begin(rig: &mut Rig, id: u64, prefix: &str) {
+pub fn begin(rig: &mut Rig, id: u64, prefix: &str) {
     let mut command = Vec::new();
     records::erase_command(&EraseRequest { shard: 0, id, prefix: bytes(prefix) }, &mut command);
     rig.execute(vec![command.into()]).remove(0).unwrap();
 }
 
-fn done(rig: &Rig) -> Vec<Erasure> {
+pub fn done(rig: &Rig) -> Vec<Erasure> {
     records::list_erasures(&rig.reader.snapshot(), 0).unwrap().erasures
 }
 
@@ -165,4 +165,58 @@ fn a_watch_gets_all_other_changes_and_is_cancelled_where_it_would_miss_a_delete(
             [(3, "b"), (4, ""), (5, ""), (6, "b")]
         );
     }
+}
+
+#[test]
+fn its_slot_is_after_all_that_it_took_and_a_pass_trims_past_that() {
+    let mut rig = Rig::new(FOREVER);
+    for prefix in ["a/", "b/"] {
+        rig.now += Duration::from_secs(60);
+        rig.write(put(format!("{prefix}1"), "x")).unwrap();
+        let written_below = rig.reader.applied().0;
+        let slot = erase(&mut rig, prefix).slot;
+        assert!(slot > written_below);
+        trim_past(&mut rig, slot);
+    }
+}
+
+#[test]
+fn one_that_was_stored_without_a_slot_gets_one_and_a_pass_when_it_is_sent_again() {
+    let mut rig = Rig::new(FOREVER);
+    let erasure = erase(&mut rig, "a/");
+    trim_past(&mut rig, erasure.slot);
+    rig.plant(b"e\0\0\0\0\0\0\0\0", Erasure { slot: 0, ..erasure.clone() }.encode_to_vec());
+    rig.write(put("a/1", "later")).unwrap();
+    begin(&mut rig, erasure.id, "a/");
+    rig.commit();
+    let slot = done(&rig)[0].slot;
+    assert!(slot > erasure.slot);
+    trim_past(&mut rig, slot);
+    assert_eq!(rig.value_at("a/1", 0), Ok(Some(bytes("later"))));
+}
+
+fn trim_past(rig: &mut Rig, slot: u64) {
+    for _ in 0..100 {
+        rig.now += Duration::from_secs(1);
+        rig.settle();
+        rig.save();
+    }
+    assert!(rig.reader.chain().start().0 > slot);
+}
+
+#[test]
+fn a_watch_behind_a_delete_that_was_swept_before_the_erasure_is_cancelled() {
+    let (mut rig, mut recent) = (Rig::new(FOREVER), Recent::after(1));
+    let empty = rig.reader.snapshot();
+    rig.write_all([put("a/1", "x"), delete("a/1", ""), put("b", ""), compact(4)]);
+    rig.settle();
+    rig.write(put("a/2", "y")).unwrap();
+    erase(&mut rig, "a/");
+    for entry in empty.entries(empty.applied(), usize::MAX).unwrap() {
+        Run::read(&entry, recent.revision()).unwrap().into_iter().for_each(|it| recent.push(it));
+    }
+    let view = rig.reader.snapshot();
+    let page = |watch| page(&view, Some(&recent), &watch, PAGE_BYTES, UNLIMITED).unwrap();
+    assert!(page(watch("a", "c", 3)).canceled);
+    assert_eq!(told(&page(watch("b", "c", 3))), [(4, "b".into(), 1)]);
 }

@@ -7,6 +7,7 @@ mod costs;
 mod counts;
 mod deletion;
 mod erasure;
+mod erasure_mix;
 mod history;
 mod ids;
 mod leases;

@@ -177,6 +177,23 @@ impl Rig {
         self.in_flight.clear();
     }
 
+    /// Commits a row as some other release would have stored it.
+    pub fn plant(&mut self, key: &'static [u8], head: Vec<u8>) {
+        struct Planter(&'static [u8]);
+        impl StateMachine for Planter {
+            fn execute(&self, head: Bytes, tx: &mut store::Transaction) -> store::Result<Bytes> {
+                tx.put(self.0, &head, Bytes::new());
+                Ok(Bytes::new())
+            }
+        }
+        let options = Options::new(ClusterId(1), self.shard, &Tuning::default());
+        self.executor =
+            Executor::new(self.reader.clone(), Arc::new(Planter(key)), options, rand::make_rng());
+        self.replies(vec![head.into()]);
+        self.commit();
+        self.lead_again();
+    }
+
     pub fn save(&mut self) {
         self.store.settle().unwrap();
     }

@@ -347,8 +347,13 @@ impl Host {
             status["history"] = self.0.histories.lock().get(&id).cloned().into();
             shards.insert(id, status);
         }
+        let (cluster, own) = (self.identity().cluster(), self.identity().node());
+        let others = cluster.shards().iter().map(|it| it.id).filter(|id| !shards.contains_key(id));
+        let left_over =
+            others.filter(|&id| crate::manager::may_be_stored(&cluster.shard_dir(&own.name, id)));
         serde_json::json!({
             "shards": shards,
+            "left_over_shards": Vec::from_iter(left_over),
             "refusing": refusing,
             "room_to_join_bytes": self.room_to_join_bytes(),
             "site_key_files": self.0.site_keys.borrow().in_files,

@@ -15,6 +15,9 @@ use store::StateMachine;
 use crate::shard::Running;
 use crate::{Host, inquiry};
 
+/// The extension of a folder that is being erased.
+const ERASING: &str = "erasing";
+
 /// What all of a host's shards are made from.
 pub(crate) struct ShardFactory {
     pub host: Host,
@@ -108,7 +111,7 @@ impl ShardManager {
             // Otherwise the directory may merely be from before this keeper joined.
             && !view.latest().shard(shard).keepers.contains(name)
         {
-            // A folder that is left behind costs only space, and the next start tries again.
+            // A folder that is left behind holds up `blindlog erase`, and the next start tries again.
             if let Err(error) = tokio::task::spawn_blocking(move || erase(&folder)).await? {
                 tracing::warn!("cannot erase a shard that has moved away: {error}");
             }
@@ -167,13 +170,18 @@ impl ShardManager {
     }
 }
 
+/// Whether a shard's folder, or what an erasure has left of it, may be there.
+pub(crate) fn may_be_stored(folder: &Path) -> bool {
+    [folder, &folder.with_extension(ERASING)].iter().any(|it| it.try_exists().unwrap_or(true))
+}
+
 /// Renames first, so that a crash cannot leave half a folder to be opened if the shard comes back.
 fn erase(folder: &Path) -> io::Result<()> {
     let unless_absent = |done: io::Result<()>| match done {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         done => done,
     };
-    let doomed = folder.with_extension("erasing");
+    let doomed = folder.with_extension(ERASING);
     let remove = || descriptors::wait_for(|| fs::remove_dir_all(&doomed));
     unless_absent(remove())?;
     unless_absent(fs::rename(folder, &doomed))?;

@@ -6,7 +6,7 @@ use std::io::{IsTerminal, stdin};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use backup::Time;
 use bytes::Bytes;
 use config::Cluster;
@@ -20,6 +20,7 @@ use transfer::Source;
 use crate::admin::consent;
 use crate::admin::prefix::PrefixGuard;
 use crate::health::census::Census;
+use crate::health::remains::Remains;
 use crate::health::survey::Survey;
 use crate::output::{counted, say, table};
 
@@ -53,18 +54,25 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let cluster = Cluster::load(&args.config)?;
     let shards = Source::of_each_shard(&cluster)?;
-    let newest = match &args.prefix {
+    let lists = match &args.prefix {
         Some(prefix) => {
             args.guard.check(prefix)?;
             confirm(prefix, &shards, args.yes).await?;
-            erase(prefix, &shards).await?.into_iter().map(Some).collect()
+            erase(prefix, &shards).await?.into_iter().map(|it| vec![it]).collect()
         }
         None => list(&shards).await?,
     };
-    if args.no_wait || newest.iter().all(Option::is_none) {
+    if args.no_wait || lists.iter().all(Vec::is_empty) {
         return Ok(());
     }
-    let slots = Vec::from_iter(newest.iter().map(|it| it.as_ref().map(|it| Slot(it.slot))));
+    if let Some(erasure) = interrupted(&lists) {
+        bail!(
+            "the erasure under {:?} has not reached every shard; run it again",
+            String::from_utf8_lossy(&erasure.prefix)
+        );
+    }
+    let slots = shards.iter().zip(&lists).map(|(shard, list)| last_slot(shard, list));
+    let slots = try_join_all(slots).await?;
     let away = await_disks(&cluster, &slots).await?;
     ensure!(
         away.is_empty(),
@@ -103,10 +111,8 @@ async fn erase(text: &str, shards: &[Source]) -> Result<Vec<Erasure>> {
     let numbers =
         numbers.map_err(|it| it.context("some shards may not have begun; run it again"))?;
     say("Erasing. That goes on if you interrupt this; `blindlog erase --status` watches it.");
-    let finish = async |(shard, number): (&Source, u64)| {
-        shard.await_erasures(number).await?.into_iter().next().context("the shard has lost its log")
-    };
-    let done = try_join_all(shards.iter().zip(numbers).map(finish)).await?;
+    let done = shards.iter().zip(numbers).map(|(shard, number)| await_done(shard, number));
+    let done = try_join_all(done).await?;
     let sum = |of: fn(&Erasure) -> u64| done.iter().map(of).sum::<u64>() as usize;
     let (records, versions) =
         (counted(sum(|it| it.records), "record"), counted(sum(|it| it.versions), "version"));
@@ -114,8 +120,8 @@ async fn erase(text: &str, shards: &[Source]) -> Result<Vec<Erasure>> {
     Ok(done)
 }
 
-/// Returns each shard's newest.
-async fn list(shards: &[Source]) -> Result<Vec<Option<Erasure>>> {
+/// Returns each shard's.
+async fn list(shards: &[Source]) -> Result<Vec<Vec<Erasure>>> {
     let lists = try_join_all(shards.iter().map(|it| it.await_erasures(0))).await?;
     let mut all = Vec::from_iter(lists.iter().flatten());
     all.sort_by_key(|it| it.id);
@@ -136,7 +142,40 @@ async fn list(shards: &[Source]) -> Result<Vec<Option<Erasure>>> {
         true => "Nothing has been erased.".to_owned(),
         false => table(["time", "prefix", "records", "shards"], rows.into_iter()),
     });
-    Ok(lists.iter().map(|list| list.last().cloned()).collect())
+    Ok(lists)
+}
+
+/// One that some shard lacks, and whose prefix no later one has taken from all of them.
+fn interrupted(lists: &[Vec<Erasure>]) -> Option<&Erasure> {
+    let ids =
+        Vec::from_iter(lists.iter().map(|list| BTreeSet::from_iter(list.iter().map(|it| it.id))));
+    let is_whole = |it: &Erasure| ids.iter().all(|ids| ids.contains(&it.id));
+    let mut tails = lists.iter().flat_map(|list| (0..list.len()).map(|from| &list[from..]));
+    tails
+        .find(|tail| !tail.iter().any(|it| is_whole(it) && tail[0].prefix.starts_with(&it.prefix)))
+        .map(|tail| &tail[0])
+}
+
+/// No later slot has anything that the shard's erasures took.
+async fn last_slot(shard: &Source, erasures: &[Erasure]) -> Result<Option<Slot>> {
+    let Some(newest) = erasures.last() else { return Ok(None) };
+    let slot = match newest.slot {
+        0 => {
+            let number = shard.begin_erasure(newest.id, &newest.prefix).await?;
+            await_done(shard, number).await?.slot
+        }
+        slot => slot,
+    };
+    ensure!(
+        slot > 0,
+        "the disks were not checked, because a leader runs release 0.2.0. Run `blindlog erase \
+         --status` once all keepers run this one"
+    );
+    Ok(Some(Slot(slot)))
+}
+
+async fn await_done(shard: &Source, number: u64) -> Result<Erasure> {
+    shard.await_erasures(number).await?.into_iter().next().context("the shard has lost its log")
 }
 
 /// Returns the nodes that are away, once all others have purged each shard's slot.
@@ -148,21 +187,22 @@ async fn await_disks(cluster: &Cluster, slots: &[Option<Slot>]) -> Result<BTreeS
         let census = Census::take(cluster).await;
         census.check_own_certificate()?;
         let (mut away, mut holders, mut passes) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
-        for (shard, &slot) in cluster.shards().iter().zip(slots).filter(|it| it.1.is_some()) {
+        for (shard, &slot) in cluster.shards().iter().zip(slots) {
+            let Some(slot) = slot else { continue };
             let survey = Survey::of(&census, shard);
             passes.extend(survey.describe_pass().map(|it| format!("  shard {}: {it}", shard.id)));
             if survey.serving_leader().is_none() {
                 passes.push(format!("  shard {}: no leader; `blindlog status` says why", shard.id));
             }
-            for seen in &survey.nodes {
-                let (name, keeper) = (&seen.node.name, seen.keeper.as_ref());
-                let acceptor = seen.acceptor.as_ref().map(|it| it.purged_below);
-                let seat = (shard.id, name.clone(), seen.node.generation);
-                if keeper.map(|it| it.purged_below).or(acceptor) > slot {
-                    purged.insert(seat);
-                } else if !purged.contains(&seat) {
-                    if seen.answer.said.is_ok() { &mut holders } else { &mut away }
-                        .insert(name.clone());
+            for answer in &census.answers {
+                let name = answer.node.name.clone();
+                let seat = (shard.id, name.clone(), answer.node.generation);
+                match survey.remains_at(answer, slot) {
+                    _ if purged.contains(&seat) => {}
+                    Remains::NoFolder => {}
+                    Remains::Purged => _ = purged.insert(seat),
+                    Remains::Held => _ = holders.insert(name),
+                    Remains::Unknown => _ = away.insert(name),
                 }
             }
         }
@@ -188,5 +228,25 @@ fn prefix(text: &str) -> Result<String, String> {
     match text.len() {
         1..=ERASED_PREFIX_BYTES_MAX => Ok(text.to_owned()),
         _ => Err(format!("a prefix has 1 to {ERASED_PREFIX_BYTES_MAX} bytes")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_that_missed_a_shard_counts_until_a_later_one_covers_it() {
+        let list = |all: &[(u64, &'static str)]| {
+            Vec::from_iter(all.iter().map(|&(id, it)| Erasure {
+                id,
+                prefix: it.into(),
+                ..Default::default()
+            }))
+        };
+        let found = |first, second| interrupted(&[list(first), list(second)]).map(|it| it.id);
+        assert_eq!(found(&[(1, "a/"), (2, "a/")], &[(1, "a/")]), Some(2));
+        assert_eq!(found(&[(1, "a/"), (2, "a/b/")], &[(2, "a/b/")]), Some(1));
+        assert_eq!(found(&[(1, "a/b/"), (2, "a/")], &[(2, "a/")]), None);
     }
 }

@@ -11,6 +11,7 @@ pub mod history;
 pub mod moves;
 pub mod overview;
 pub mod passes;
+pub mod remains;
 pub mod report;
 pub mod survey;
 #[cfg(test)]

@@ -90,3 +90,23 @@ fn moves_are_limited_can_be_cancelled_and_outlive_the_command() {
     let retired = site.run("inspect data/acceptor-7").unwrap();
     assert!(retired.contains("no shares"), "{retired}");
 }
+
+#[test]
+fn erase_counts_on_no_drained_node_until_it_has_dropped_its_shards() {
+    let site = Site::new();
+    let _dev = site.dev("--shards 2");
+    site.etcdctl("put patient/7/allergy penicillin").unwrap();
+    add_keeper(&site);
+    add_node(&site, "acceptor-7x", 32, "role = 'acceptor'\nzone = 'provider-c'\nshare = 7");
+    let _newcomers = ["spare", "acceptor-7x"].map(|name| site.serve(name));
+    let drained = ["acceptor-7", "keeper-a2"];
+    site.signal(&drained, Signal::KILL);
+    site.run("rebalance --drain acceptor-7 --drain keeper-a2").unwrap();
+
+    let complaint = site.run("erase --prefix patient/7/ --yes").unwrap_err();
+    assert!(drained.iter().all(|name| complaint.contains(name)), "{complaint}");
+    let _returned = drained.map(|name| site.serve(name));
+    eventually("an all-clear", || site.run("erase --status").is_ok());
+    assert!(!site.path("data/keeper-a2/shard-0").exists());
+    assert!(site.run("inspect data/acceptor-7").unwrap().contains("no shares"));
+}

@@ -18,12 +18,15 @@ import (
 )
 
 // A record is written and deleted while the clock is a year ahead. The clock is put right, and then
-// the keepers are down for longer than history_age.
+// the keepers are paused for longer than history_age.
 func TestTimeWithoutALeaderCountsAfterTheClockWasSetBack(t *testing.T) {
-	outageAfterASetback(t, 365*24*time.Hour, killKeepers)
+	outageAfterASetback(t, 365*24*time.Hour, func(d *deployment, keepers []string) func() {
+		d.signal(syscall.SIGSTOP, keepers...)
+		return func() { d.signal(syscall.SIGCONT, keepers...) }
+	})
 }
 
-// The outage is about as long as the clock's error, so the keepers take it for a clock that is put right.
+// No keeper runs during the outage, so none can tell it from a clock that is set.
 func TestAnOutageAsLongAsTheClocksErrorCounts(t *testing.T) {
 	outageAfterASetback(t, setbackAge+4*time.Second, killKeepers)
 }

@@ -8,7 +8,11 @@
 //! keeper whose clock differs, and only the first may count. The monotonic clock tells them apart,
 //! unless the leader has just started or was cut off. Then a leap counts, except for the part that
 //! may undo an earlier fall.
+//!
+//! A leap that no keeper has seen pass counts for dates, and ages no history: after a start of all
+//! keepers, nothing tells an outage from clocks that are ahead.
 
+use std::ops::Range;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
@@ -26,8 +30,11 @@ const STEPS_AT_ONCE_MAX: u64 = 2;
 /// A leap that makes up for more than this part of a fall may be the clock being put right.
 const FALL_DIVISOR: u64 = 16;
 
+/// Further gaps are added to the newest, so the history from between them stays longer.
+const GAPS_MAX: usize = 64;
+
 /// Its row exists only while the sweep has versions to pass. All fields are in seconds.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Clock {
     /// What the leader's clock last read.
     reading: u64,
@@ -37,24 +44,32 @@ pub struct Clock {
     fall: u64,
     /// How soon the next reading is due, by the `history_age` of the leader that took this one.
     step: u64,
+    /// The dates that no keeper has seen pass, ascending. If there are any, they follow the other
+    /// fields in the row, where release 0.2.0 ignores them.
+    #[serde(skip)]
+    gaps: Vec<Range<u64>>,
 }
 
 impl Clock {
     /// The date for a version that is written now.
     pub fn date_for_writing(tx: &mut Transaction, age: Duration) -> Result<u64, Error> {
         let now = seconds(tx.now());
-        let Some(clock) = Self::load(tx)? else {
-            Self { reading: now, offset: 0, fall: 0, step: step(age) }.save(tx);
+        let Some(mut clock) = Self::load(tx)? else {
+            Self { reading: now, offset: 0, fall: 0, step: step(age), gaps: Vec::new() }.save(tx);
             return Ok(now);
         };
         clock.advance(tx, age)
     }
 
-    /// The present date. Must be called for every batch, so that the saved reading stays recent.
+    /// The present date, less the gaps within the last `age`. Must be called for every batch, so that
+    /// the saved reading stays recent.
     pub fn tick(tx: &mut Transaction, age: Duration) -> Result<u64, Error> {
         let (counters, now) = (Counters::load(tx)?, seconds(tx.now()));
         match Self::load(tx)? {
-            Some(clock) if newest_stamp(&counters) >= counters.swept => clock.advance(tx, age),
+            Some(mut clock) if newest_stamp(&counters) >= counters.swept => {
+                let date = clock.advance(tx, age)?;
+                Ok(clock.less_gaps(date, age))
+            }
             Some(_) => {
                 tx.delete(CLOCK);
                 Ok(now)
@@ -74,7 +89,28 @@ impl Clock {
         Ok(move |date: u64| date.saturating_add_signed(-offset))
     }
 
-    fn advance(mut self, tx: &mut Transaction, age: Duration) -> Result<u64, Error> {
+    fn less_gaps(&self, date: u64, age: Duration) -> u64 {
+        self.gaps.iter().rev().fold(date, |date, gap| {
+            let is_within_age = date.saturating_sub(gap.end) <= age.as_secs();
+            if is_within_age { date.saturating_sub(gap.end - gap.start) } else { date }
+        })
+    }
+
+    /// Takes note that the date has gone on over `dates` at once.
+    fn note_leap(&mut self, dates: Range<u64>, since_last_run: Option<Duration>, age: Duration) {
+        // The last run was less than a step after the reading.
+        let seen = since_last_run.map_or(0, |since| since.as_secs().saturating_add(self.step));
+        let mut gap = dates.start.saturating_add(seen)..dates.end;
+        if gap.end.saturating_sub(gap.start) > self.at_once_max() + self.step {
+            let is_full = self.gaps.len() >= GAPS_MAX;
+            gap.start -= self.gaps.pop_if(|_| is_full).map_or(0, |it| it.end - it.start);
+            self.gaps.push(gap);
+        }
+        let expiry = self.less_gaps(dates.end, age).saturating_sub(age.as_secs());
+        self.gaps.retain(|gap| gap.end >= expiry);
+    }
+
+    fn advance(&mut self, tx: &mut Transaction, age: Duration) -> Result<u64, Error> {
         let now = seconds(tx.now());
         let is_due = now >= self.reading + self.step.min(step(age));
         if is_due || self.reading > now + self.at_once_max() {
@@ -83,7 +119,13 @@ impl Clock {
                 let reading = newest.written_at_seconds.saturating_add_signed(-self.offset);
                 self.reading = self.reading.max(reading);
             }
+            let last_date = self.reading.saturating_add_signed(self.offset);
             self.take_reading(now, tx.since_last_run());
+            self.note_leap(
+                last_date..now.saturating_add_signed(self.offset),
+                tx.since_last_run(),
+                age,
+            );
             self.step = step(age);
             self.save(tx);
         }
@@ -120,11 +162,16 @@ impl Clock {
     }
 
     fn decode(row: Option<Row>) -> Result<Option<Self>, Error> {
-        row.map(|row| postcard::from_bytes(row.head()).map_err(|_| inconsistent())).transpose()
+        let decode = |head: &[u8]| match postcard::take_from_bytes(head)? {
+            (clock, []) => Ok(clock),
+            (clock, gaps) => postcard::from_bytes(gaps).map(|gaps| Self { gaps, ..clock }),
+        };
+        row.map(|row| decode(row.head()).map_err(|_| inconsistent())).transpose()
     }
 
     fn save(&self, tx: &mut Transaction) {
-        tx.put(CLOCK, &encode(self), Default::default());
+        let head = if self.gaps.is_empty() { encode(self) } else { encode(&(self, &self.gaps)) };
+        tx.put(CLOCK, &head, Default::default());
     }
 }
 

@@ -16,10 +16,10 @@ fn history_expires_by_age_and_an_idle_store_writes_nothing() {
     let hour = Duration::from_secs(3600);
     let mut rig = Rig::new(Retention { age: hour, ..FOREVER });
     rig.write_all([put("k", "first")]);
-    rig.now += 10 * hour;
+    (rig.now, rig.since_last_run) = (rig.now + 10 * hour, Some(10 * hour));
     rig.write_all([put("k", "second")]);
 
-    rig.now += hour;
+    (rig.now, rig.since_last_run) = (rig.now + hour, Some(hour));
     rig.settle();
     assert_eq!(rig.value_at("k", 2), Ok(Some("first".into())));
 
@@ -91,33 +91,72 @@ fn rig_after_a_setback(ahead: u32) -> Rig {
 
 #[test]
 fn time_without_a_leader_counts_after_the_clock_was_ahead() {
-    let watched = [(10, 30u32), (10, 61), (50, 50), (100, 61), (500_000, 30), (500_000, 900)];
-    let restarted = [(500_000, 30), (500_000, 900)];
-    for (cases, is_watched) in [(&watched[..], true), (&restarted, false)] {
-        for &(ahead, outage) in cases {
-            let mut rig = rig_after_a_setback(ahead);
-            rig.now += outage * MINUTE;
-            rig.since_last_run = is_watched.then_some(outage * MINUTE);
-            rig.settle();
-            rig.since_last_run = Some(MINUTE);
-            if outage < 60 {
-                wait_minutes(&mut rig, 60 - outage as usize);
-                assert_eq!(rig.value_at("k", 2), Ok(Some("secret".into())));
-            }
-            wait_minutes(&mut rig, 1);
-            assert_eq!(rig.value_at("k", 2), Err(Rejection::Compacted), "{ahead}, {outage}");
+    for (ahead, outage) in
+        [(10, 30u32), (10, 61), (50, 50), (100, 61), (500_000, 30), (500_000, 900)]
+    {
+        let mut rig = rig_after_a_setback(ahead);
+        rig.now += outage * MINUTE;
+        rig.since_last_run = Some(outage * MINUTE);
+        rig.settle();
+        rig.since_last_run = Some(MINUTE);
+        if outage < 60 {
+            wait_minutes(&mut rig, 60 - outage as usize);
+            assert_eq!(rig.value_at("k", 2), Ok(Some("secret".into())));
         }
+        wait_minutes(&mut rig, 1);
+        assert_eq!(rig.value_at("k", 2), Err(Rejection::Compacted), "{ahead}, {outage}");
+    }
+}
+
+#[test]
+fn old_dates_move_with_a_clock_that_is_set_and_not_with_an_outage() {
+    let mut rig = Rig::new(Retention { age: 60 * MINUTE, ..FOREVER });
+    rig.write_all([put("k", "first"), put("k", "second")]);
+    let (start, since) = (rig.now, rig.history().since.unwrap());
+    // A fall, an outage, the clock put right unseen, and the clock set forward in plain sight.
+    let steps = [
+        (-9000, None, -9000),
+        (-8970, None, -9000),
+        (30, None, 0),
+        (530, Some(Duration::ZERO), 500),
+    ];
+    for (minutes, since_last_run, moved_minutes) in steps {
+        rig.now = start - 9000 * MINUTE + (9000 + minutes) as u32 * MINUTE;
+        rig.since_last_run = since_last_run;
+        rig.settle();
+        assert_eq!(rig.history().since, since.checked_add_signed(60 * moved_minutes), "{minutes}");
+    }
+}
+
+/// K106.
+#[test]
+fn starts_with_the_clocks_ahead_cost_no_history() {
+    for (ahead, is_put_right) in [(10, false), (500_000, false), (500_000, true)] {
+        let mut rig = Rig::new(Retention { age: 60 * MINUTE, ..FOREVER });
+        rig.write_all([put("k", "first"), put("k", "second")]);
+        let since = rig.history().since;
+        for _ in 0..3 {
+            rig.now += ahead * MINUTE;
+            rig.write_all([put("other", "")]);
+            wait_minutes(&mut rig, 5);
+        }
+        assert_eq!(rig.history().since, since, "the leaps may have been outages");
+        if is_put_right {
+            rig.now -= 3 * ahead * MINUTE;
+            rig.settle();
+        }
+        assert_history_lasts_an_hour(&mut rig, 15);
     }
 }
 
 /// These are also the readings of a clock that fell behind, and made up for it during a restart.
 #[test]
-fn an_outage_that_may_be_a_clock_put_right_delays_expiry_by_no_more_than_the_error() {
+fn an_outage_that_no_keeper_saw_delays_expiry_by_no_more_than_its_length() {
     for (ahead, outage) in [(10, 30u32), (10, 61), (50, 50), (100, 61)] {
         let mut rig = rig_after_a_setback(ahead);
         rig.now += outage * MINUTE;
         rig.settle();
-        wait_minutes(&mut rig, (60 + ahead - outage).min(60) as usize);
+        wait_minutes(&mut rig, 60);
         assert_eq!(rig.value_at("k", 2), Ok(Some("secret".into())), "{ahead}, {outage}");
         wait_minutes(&mut rig, 1);
         assert_eq!(rig.value_at("k", 2), Err(Rejection::Compacted), "{ahead}, {outage}");

@@ -25,6 +25,9 @@ const FREE_MIN: u64 = 128;
 /// So many more are worth the reserve. By default that is 4 MiB each, as on the sparsest ext4.
 const FREE_PER_RESERVE: u64 = 256;
 
+/// What a file system that reports no size, such as ramfs, is taken to have free.
+const UNSIZED_BYTES: u64 = 1 << 50;
+
 /// The default counts none, and holds none.
 #[derive(Debug, Default)]
 pub(crate) struct Inodes {
@@ -43,7 +46,10 @@ impl Inodes {
 
     /// The free bytes of a file system, or what its free inodes are worth if that is less.
     pub fn free_bytes(&self, space: &StatVfs) -> u64 {
-        let free_bytes = space.f_bavail.saturating_mul(space.f_frsize);
+        let free_bytes = match space.f_blocks {
+            0 => UNSIZED_BYTES,
+            _ => space.f_bavail.saturating_mul(space.f_frsize),
+        };
         // One that makes inodes as it needs them, such as btrfs, reports none at all.
         if self.folder.is_none() || space.f_files == 0 {
             return free_bytes;
@@ -101,6 +107,16 @@ mod tests {
     use super::*;
 
     const GIB: u64 = 1 << 30;
+
+    /// DF4.
+    #[test]
+    fn a_file_system_without_a_size_is_not_full() {
+        let free_bytes = |f_blocks| {
+            let real = rustix::fs::statvfs(".").unwrap();
+            Inodes::default().free_bytes(&StatVfs { f_blocks, f_bavail: 0, ..real })
+        };
+        assert_eq!([0, 1].map(free_bytes), [UNSIZED_BYTES, 0]);
+    }
 
     #[test]
     fn few_inodes_count_as_few_bytes_where_there_is_a_limit_on_them() {

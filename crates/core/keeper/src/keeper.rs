@@ -26,7 +26,7 @@ use wire::Message as _;
 use crate::bottleneck::Bottleneck;
 use crate::copies::Copies;
 use crate::feed::{Followers, Subscription};
-use crate::job::{Done, Finished};
+use crate::job::{Done, Finished, Lane};
 use crate::liars::Liars;
 use crate::log::Log;
 use crate::lost_acceptors::{Declaration, LostAcceptors};
@@ -244,7 +244,7 @@ impl Keeper {
                     Ok(finished) => self.finish(finished, now),
                     // It was a job of a term, which cannot go on without the job's parts.
                     Err(store::Error::Missing(_)) => self.step_down("a value is missing", now),
-                    Err(error) if !error.is_fault() && done.lane == crate::Lane::Executor => {
+                    Err(error) if !error.is_fault() && done.lane == Lane::Executor => {
                         self.step_down("a run has failed", now);
                     }
                     Err(error) => self.job_failure = Some(error),

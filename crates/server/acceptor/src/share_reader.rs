@@ -34,8 +34,12 @@ const FULL_ROOM_BYTES: u64 = 32 << 20;
 /// is one that the log went on without, and it keeps its last room for compaction.
 const NEAR_SLOTS: u64 = 64;
 
-/// This part of the reserve, a quarter of the last room, is all that reads may have. The rest is for compaction.
+/// This part of the reserve, a quarter of the last room, is all that reads may have. Changes of the
+/// configuration may have as much, and the rest is for compaction.
 const LAST_ROOM_DIVISOR: u64 = 32;
+
+/// One such change may take this part of what is free.
+const NEWEST_ROOM_DIVISOR: u64 = 16;
 
 #[derive(Clone)]
 pub struct ShareReader {
@@ -56,6 +60,8 @@ struct State {
     is_learner: bool,
     /// What has been let into the last room since there was other room.
     last_taken_bytes: u64,
+    /// The same for the slots that no read waits for.
+    newest_taken_bytes: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -71,6 +77,8 @@ pub(crate) struct Space {
     pub last_bytes: u64,
     /// How much of that they may have in all.
     pub last_bytes_max: u64,
+    /// On the real disk, without the ballast.
+    pub free_bytes: u64,
 }
 
 impl Space {
@@ -84,7 +92,7 @@ impl Space {
         // A quota below what was already stored must leave the reserve, or nothing could be deleted.
         let free_bytes = free_under(quota.max(total.opened_bytes));
         Self {
-            is_low: spare_bytes < reserve_bytes,
+            is_low: spare_bytes + total.doubled_bytes.min(reserve_bytes / 2) < reserve_bytes,
             room: paxos::Room {
                 is_critical: spare_bytes < reserve_bytes / 2,
                 bytes: free_bytes.saturating_sub(reserve_bytes / 4),
@@ -93,6 +101,7 @@ impl Space {
             room_bytes: free_bytes.saturating_sub(reserve_bytes / 8),
             learner_room_bytes: spare_bytes.saturating_sub(reserve_bytes + reserve_bytes / 4),
             last_bytes: 0,
+            free_bytes: 0,
             last_bytes_max: reserve_bytes / LAST_ROOM_DIVISOR,
         }
     }
@@ -101,6 +110,17 @@ impl Space {
 impl State {
     fn room_bytes(&self) -> u64 {
         if self.is_learner { self.space.learner_room_bytes } else { self.space.room_bytes }
+    }
+
+    /// The part of the last room for [the newest slots](is_newest). They leave reads the ballast.
+    fn newest_room_bytes(&self) -> u64 {
+        let Space { last_bytes_max, last_bytes, free_bytes, .. } = self.space;
+        let left_bytes = last_bytes_max.saturating_sub(self.newest_taken_bytes);
+        if self.is_learner {
+            0
+        } else {
+            left_bytes.min(free_bytes.min(last_bytes) / NEWEST_ROOM_DIVISOR)
+        }
     }
 }
 
@@ -114,6 +134,7 @@ impl ShareReader {
             space: Space::default(),
             is_learner: false,
             last_taken_bytes: 0,
+            newest_taken_bytes: 0,
         };
         Self { seat, log, fragments, state: Arc::new(Mutex::new(state)) }
     }
@@ -192,6 +213,10 @@ impl ShareReader {
         DiskHealth { damaged, low_on_space: is_low, room, full, ..DiskHealth::default() }
     }
 
+    pub(crate) fn is_low_on_space(&self) -> bool {
+        self.state.lock().space.is_low
+    }
+
     pub fn damaged_slots(&self) -> u64 {
         let state = self.state_with_news();
         state.damaged.union(&state.incomplete).map(|slots| slots.end - slots.start).sum()
@@ -233,7 +258,14 @@ impl ShareReader {
             _ => 0,
         };
         let room_bytes = usual_bytes.max(last_bytes);
+        let newest_bytes = state.newest_room_bytes().saturating_sub(queued_bytes);
         match request {
+            Request::Accept(_, it)
+                if is_newest(it, rules)
+                    && (room_bytes + 1..=newest_bytes).contains(&stored_bytes(&it.shares)) =>
+            {
+                state.newest_taken_bytes += stored_bytes(&it.shares);
+            }
             Request::Accept(_, Accept { shares, .. }) | Request::Repair(_, shares)
                 if stored_bytes(shares) > room_bytes =>
             {
@@ -257,7 +289,7 @@ impl ShareReader {
     pub(crate) fn set_space(&self, space: Space) -> Space {
         let mut state = self.state.lock();
         if space.room_bytes > space.last_bytes_max {
-            state.last_taken_bytes = 0;
+            (state.last_taken_bytes, state.newest_taken_bytes) = (0, 0);
         }
         std::mem::replace(&mut state.space, space)
     }
@@ -382,6 +414,13 @@ fn may_hold_up_reads(accept: &Accept, rules: &Acceptor) -> bool {
     let is_near = accept.watermarks.unverified().committed - hard_state.end <= NEAR_SLOTS;
     // One that is being refilled has a long way to go, however near its last share is.
     (opens_term || !rules.is_proven()) && is_near && hard_state.gap.is_empty()
+}
+
+/// Whether the acceptor has all that is committed, so that the log may be waiting for it. Where the
+/// quorum has no room, the leader proposes only what must not wait, such as a revocation.
+fn is_newest(accept: &Accept, rules: &Acceptor) -> bool {
+    let hard_state = rules.hard_state();
+    accept.watermarks.unverified().committed <= hard_state.end && hard_state.gap.is_empty()
 }
 
 fn fragment((address, body): (Address, Bytes)) -> Fragment {

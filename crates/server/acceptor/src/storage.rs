@@ -169,6 +169,9 @@ impl Storage {
         if self.gap.is_empty() {
             self.old_fragments.close()?;
         }
+        if self.share_reader.is_low_on_space() {
+            self.new_fragments.close_if_wasteful()?;
+        }
         self.measure_space()?;
         Ok(replies)
     }
@@ -304,6 +307,7 @@ impl Storage {
         let quota_bytes = self.account.raised_quota(quota_bytes);
         let claim = Claim {
             used_bytes: self.share_reader.bytes_on_disk(),
+            doubled_bytes: self.log.reader().doubled_bytes(),
             owed_bytes: owed_bytes(&self.log),
             opened_bytes: self.opened_bytes,
         };
@@ -311,8 +315,11 @@ impl Storage {
         let (free_bytes, ballast) = (self.disk.free_bytes()?, self.account.ballast());
         ballast.refill(free_bytes);
         let last_bytes = (free_bytes + ballast.bytes()).saturating_sub(self.padding_bytes());
-        let mut space =
-            Space { last_bytes, ..Space::new(reserve_bytes, quota_bytes, free_bytes, total) };
+        let mut space = Space {
+            last_bytes,
+            free_bytes,
+            ..Space::new(reserve_bytes, quota_bytes, free_bytes, total)
+        };
         space.room.is_self_imposed = space.is_low
             && self.account.committed_limits().is_some_and(|it| {
                 !Space::new(it.reserve_bytes, it.quota_bytes, free_bytes, total).is_low

@@ -33,6 +33,8 @@ pub struct Claim {
     pub owed_bytes: u64,
     /// The sum of those two when an acceptor opened the log, perhaps under a larger quota.
     pub opened_bytes: u64,
+    /// See [`Reader::doubled_bytes`](crate::Reader::doubled_bytes).
+    pub doubled_bytes: u64,
 }
 
 impl Account {
@@ -83,6 +85,7 @@ impl Account {
             used_bytes: sum.used_bytes + claim.used_bytes,
             owed_bytes: sum.owed_bytes + claim.owed_bytes,
             opened_bytes: sum.opened_bytes + claim.opened_bytes,
+            doubled_bytes: sum.doubled_bytes + claim.doubled_bytes,
         })
     }
 }

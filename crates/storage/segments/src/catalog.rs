@@ -25,6 +25,8 @@ pub struct Catalog {
     pub next_serial: u64,
     /// The serial of the segment that is being purged, and the first entry not yet copied from it.
     pub purging: Option<(u64, u64)>,
+    /// What its copies take so far.
+    pub copied_bytes: u64,
     /// At the last stocktaking, no segment or spare had an entry below this,
     pub files_from: u64,
     /// and nor has the rest of the file that the tail was made from.
@@ -65,6 +67,7 @@ impl Catalog {
             tail: None,
             next_serial: 0,
             purging: None,
+            copied_bytes: 0,
             files_from: 0,
             tail_past_from: u64::MAX,
             opened: LruCache::unbounded(),
@@ -136,6 +139,7 @@ impl Catalog {
         let extracted: Vec<_> = self.sealed.extract_if(..begun, |it| unwanted(it)).collect();
         for segment in &extracted {
             self.sealed_bytes -= segment.bytes;
+            self.purging.take_if(|(serial, _)| *serial == segment.name.serial);
             self.close(segment);
             self.generation += 1;
         }

@@ -86,6 +86,12 @@ impl Reader {
         self.catalog.lock().bytes_on_disk()
     }
 
+    /// The part of that which is there twice, while a segment is copied out. It makes no disk low.
+    pub fn doubled_bytes(&self) -> u64 {
+        let catalog = self.catalog.lock();
+        catalog.purging.map_or(0, |_| catalog.copied_bytes)
+    }
+
     /// No file holds a byte of an entry below this. It rises by [`Reclaimer::take_stock`](crate::Reclaimer::take_stock).
     pub fn purged_below(&self) -> u64 {
         let catalog = self.catalog.lock();

@@ -81,13 +81,19 @@ impl Reclaimer {
             Some(readable) => found.truncate(readable),
             None => {}
         }
+        if purging.is_none_or(|it| it.0 != serial) {
+            log.catalog.lock().copied_bytes = 0;
+        }
         for run in found.split(|found| matches!(found, Found::Damaged(_))) {
             let entries = run.iter().filter_map(|found| match found {
                 Found::Intact(_, payload) => Some(vec![payload.clone()]),
                 Found::Damaged(_) | Found::Unreadable(_) => None,
             });
             if let Some(first) = run.first() {
-                write_copy(log, first.entries().start, &entries.collect::<Vec<_>>())?;
+                let entries = Vec::from_iter(entries);
+                write_copy(log, first.entries().start, &entries)?;
+                log.catalog.lock().copied_bytes +=
+                    entries.iter().map(|it| it[0].len() as u64).sum::<u64>();
             }
         }
         log.catalog.lock().purging = found.last().map(|found| (serial, found.entries().end));

@@ -83,7 +83,7 @@ pub struct Work {
     /// See [`Transaction::drops_history`].
     pub drops_history: bool,
     /// The log can do without a standby, so one that is nearly full gets cleaning, but stops no
-    /// write and costs no history.
+    /// write and costs no history. So does a disk that a pass has made low.
     pub standby_low_on_space: bool,
     /// On the disks that the log depends on. If there is none, `chunk` must be None.
     pub room: Room,

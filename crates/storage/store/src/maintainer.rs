@@ -150,6 +150,9 @@ impl Maintainer {
         if self.collector.purge(self.durable_end(&self.shared.state()))? {
             self.with_writers(|it| it.values.close())?;
         }
+        if self.ticked && self.shared.is_low_on_space() {
+            self.with_writers(|it| it.values.close_if_wasteful())?;
+        }
         self.record_commit()?;
         self.collector.compact()?;
         self.trim()?;

@@ -380,7 +380,8 @@ impl Shared {
     /// Tells the machine's other shards what this one takes, and works out what is left to it.
     pub fn post_claim(&self, free_bytes: u64) {
         let Some(claim) = &mut *self.claim.lock() else { return };
-        claim.used_bytes = self.entries.bytes_on_disk();
+        (claim.used_bytes, claim.doubled_bytes) =
+            (self.entries.bytes_on_disk(), self.entries.log.doubled_bytes());
         let total = self.options.account.post(self.options.shard.0, *claim);
         *self.space.lock() = Space::new(&self.options, free_bytes, total);
         self.ceiling.lock().neighbours_bytes = total.used_bytes.saturating_sub(claim.used_bytes);

@@ -66,11 +66,14 @@ impl Space {
     /// `total` is that of all shards on the disk.
     pub fn new(options: &Options, free_bytes: u64, total: Claim) -> Self {
         let Options { reserve_bytes: reserve, quota_bytes, value_file_bytes, .. } = *options;
-        let Claim { used_bytes: used, owed_bytes: owed, .. } = total;
+        let Claim { used_bytes: used, owed_bytes: owed, doubled_bytes, .. } = total;
+        let doubled = doubled_bytes.min(reserve / 2);
         let quota = options.account.raised_quota(quota_bytes).unwrap_or(u64::MAX);
         // Each table of an index stays open, so descriptors are a kind of space too.
         let is_low = |reserve: u64, quota: u64| {
-            free_bytes < reserve + owed || used > quota || descriptors::are_short()
+            free_bytes + doubled < reserve + owed
+                || used > quota.saturating_add(doubled)
+                || descriptors::are_short()
         };
         let is_within = |it: Limits| !is_low(it.reserve_bytes, it.quota_bytes.unwrap_or(u64::MAX));
         Self {

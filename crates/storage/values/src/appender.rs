@@ -12,6 +12,9 @@ use crate::file::ValueFile;
 use crate::format::{self, Cell};
 use crate::name::{End, Name};
 
+/// An open file is closed early for dead values that take this part of a full one.
+const WASTE_DIVISOR: u64 = 256;
+
 pub struct Appender {
     values: Values,
     /// Made along with the first file, since many stores never have one.
@@ -113,6 +116,21 @@ impl Appender {
         if let Some(file) = self.finish()? {
             file.close_at(file.end(), &self.values.0.folder)?;
             self.values.0.update(&file);
+        }
+        Ok(())
+    }
+
+    /// For a disk that is low. Dead values are freed only from closed files, and no further value may
+    /// come to fill this one.
+    pub fn close_if_wasteful(&mut self) -> Result<()> {
+        let worthwhile_bytes = self.values.0.options.file_bytes / WASTE_DIVISOR;
+        let is_wasteful = self.output.as_ref().is_some_and(|output| {
+            let state = output.file.state.read();
+            state.dead_bytes > worthwhile_bytes.min(state.live_bytes)
+        });
+        if is_wasteful {
+            self.close()?;
+            self.values.0.has_new_garbage.store(true, Ordering::Relaxed);
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use lru::LruCache;
 use parking_lot::{Mutex, RwLock};
@@ -36,6 +36,8 @@ pub(crate) struct Shared {
     /// Rises once a new file with a donor's values is in the catalog, before they die in the donor.
     pub donations: AtomicU64,
     pub damaged: Mutex<Vec<Address>>,
+    /// A file was closed for its dead values, and the compactor has yet to look at it.
+    pub has_new_garbage: AtomicBool,
     /// While compaction is far behind: the size that the files should not pass.
     pub ceiling_bytes: AtomicU64,
     /// See [`Values::withheld_bytes`].
@@ -186,6 +188,7 @@ impl Values {
             next_serial: names.iter().map(|(name, _)| name.serial + 1).max().unwrap_or(0).into(),
             donations: 0.into(),
             damaged: Mutex::default(),
+            has_new_garbage: false.into(),
             ceiling_bytes: u64::MAX.into(),
             withheld_bytes: 0.into(),
             partial_bytes: 0.into(),

@@ -252,7 +252,9 @@ impl Compactor {
     /// Whether the next step may begin a compaction, and so act on all that has been released.
     pub fn is_about_to_begin(&self) -> bool {
         self.copier.as_ref().is_some_and(|it| !it.is_running())
-            && (self.has_news || self.met_need < Need::Due && self.met_need < self.need())
+            && (self.has_news
+                || self.values.0.has_new_garbage.load(Ordering::Relaxed)
+                || self.met_need < Need::Due && self.met_need < self.need())
     }
 
     /// A full disk or a failed read only ends the compaction.
@@ -339,6 +341,7 @@ impl Compactor {
     }
 
     fn begin(&mut self) -> Result<()> {
+        self.values.0.has_new_garbage.store(false, Ordering::Relaxed);
         let ((files, sizes), need) = (self.look(), self.need());
         let mut chosen = self.choose(&sizes, need)?;
         // Writers must not wait for garbage that no compaction would free.

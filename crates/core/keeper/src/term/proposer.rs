@@ -393,8 +393,7 @@ impl Proposer {
         self.executed_at = cx.now;
         self.last_batch_commands = writes.len().max(1) as u32;
         let chunk = if has_chunk { self.gc_scanner.take_chunk() } else { None };
-        let low_on_space = leader.is_low_on_space() || cx.log.reader().usage().low_on_space;
-        let standby_low_on_space = cx.peers.any_is_low_on_space(cx.now);
+        let shortage = self.shortage.judge(leader, cx);
         let costly = writes.iter().position(|queued| queued.stage == Stage::Costly);
         let version = leader.membership().version;
         let work = Work {
@@ -409,9 +408,9 @@ impl Proposer {
             now: wall_clock,
             since_last_run: (self.last_run.replace((cx.now, Duration::ZERO)))
                 .map(|(at, before)| before.saturating_add(cx.now - at)),
-            low_on_space,
-            drops_history: self.shortage.costs_history(low_on_space, leader, cx),
-            standby_low_on_space,
+            low_on_space: shortage.stops_puts,
+            drops_history: shortage.costs_history,
+            standby_low_on_space: shortage.is_low || cx.peers.any_is_low_on_space(cx.now),
             room,
         };
         self.runs.start((writes, work), credit_bytes, leader, cx);

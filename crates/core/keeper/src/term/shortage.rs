@@ -3,10 +3,15 @@
 //! Puts stop whenever the next slot would need a disk that is low. That is also so for a moment
 //! while an acceptor with room restarts, or until a standby with room has taken over. And it is so by
 //! a limit that is only in a node's own file, which nobody has agreed to.
+//!
+//! Garbage and passes make a disk low too, and cleaning ends that. So the history stays while
+//! cleaning gains room. And a shortage that begins during a pass is taken to be the pass's own, since
+//! that writes each record again before the old copy goes. It may borrow the reserve's first half.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use paxos::Leader;
+use paxos::{Leader, Slot};
 
 use super::context::Context;
 
@@ -16,21 +21,83 @@ const WAIT_FOR_ROOM_MAX: Duration = Duration::from_secs(60);
 /// After a wait in vain, history may fill the disks again, and is not worth another for this long.
 const MEMORY: Duration = Duration::from_hours(1);
 
+/// A shortage that has lasted this long without a break is not a pass's alone.
+const WAIT_FOR_PASS_MAX: Duration = Duration::from_mins(10);
+
 #[derive(Default)]
 pub(super) struct Shortage {
+    spell: Option<Spell>,
+    /// When a pass was last under way.
+    passing_at: Option<Duration>,
     /// When the present wait for room began.
     since: Option<Duration>,
     /// When history last went because a wait had been in vain.
     waited_at: Option<Duration>,
 }
 
+/// A time throughout which the next slot would need a disk that is low.
+struct Spell {
+    began_at: Duration,
+    began_in_pass: bool,
+    /// The least that this keeper's log has taken, and the most room that the acceptors have had.
+    log_bytes: u64,
+    room_bytes: u64,
+    /// What is left of the log that it began with. Cleaning may have to cross it all to find garbage.
+    uncleaned: Range<Slot>,
+    /// When one of those three last got better.
+    gained_at: Duration,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Verdict {
+    pub is_low: bool,
+    pub stops_puts: bool,
+    pub costs_history: bool,
+}
+
 impl Shortage {
-    /// `stops_puts` is whether there is a shortage now.
-    pub fn costs_history(&mut self, stops_puts: bool, leader: &Leader, cx: &Context) -> bool {
-        let stops_puts = stops_puts && (leader.is_low_as_committed() || is_keeper_low(cx));
-        let is_hopeless = stops_puts
+    pub fn judge(&mut self, leader: &Leader, cx: &Context) -> Verdict {
+        let (usage, room, now) = (cx.log.reader().usage(), leader.room(), cx.now);
+        self.passing_at = usage.pass.map(|_| now).or(self.passing_at);
+        if !leader.is_low_on_space() && !usage.low_on_space {
+            (self.spell, self.since) = (None, None);
+            return Verdict::default();
+        }
+        // What a pass has trimmed leaves the disks some time after it.
+        let is_passing = self.passing_at.is_some_and(|at| now - at < WAIT_FOR_ROOM_MAX);
+        let log = leader.chain().start()..leader.chain().end();
+        let spell = self.spell.get_or_insert(Spell {
+            began_at: now,
+            began_in_pass: is_passing,
+            log_bytes: usage.log_bytes,
+            room_bytes: room.bytes,
+            uncleaned: log.clone(),
+            gained_at: now,
+        });
+        if usage.low_on_space && usage.log_bytes < spell.log_bytes
+            || leader.is_low_on_space() && room.bytes > spell.room_bytes
+            || !spell.uncleaned.is_empty() && log.start > spell.uncleaned.start
+        {
+            spell.gained_at = now;
+        }
+        spell.uncleaned.start = log.start;
+        spell.log_bytes = spell.log_bytes.min(usage.log_bytes);
+        spell.room_bytes = spell.room_bytes.max(room.bytes);
+        let (lasted, is_gaining) =
+            (now - spell.began_at, now - spell.gained_at < cx.settings.timing().stall);
+        let is_of_pass = spell.began_in_pass && is_passing;
+        let is_borrowed = is_of_pass && !room.and(usage.room).is_critical;
+
+        let counts = (leader.is_low_as_committed() || is_keeper_low(cx))
+            && !(is_borrowed && lasted < WAIT_FOR_PASS_MAX);
+        let is_hopeless = counts
+            && !(is_gaining || is_of_pass)
             && (leader.every_quorum_is_low_on_space() || every_keeper_is_low(leader, cx));
-        self.has_waited(stops_puts && !is_hopeless, cx.now) || is_hopeless
+        Verdict {
+            is_low: true,
+            stops_puts: !(is_borrowed && lasted < WAIT_FOR_ROOM_MAX),
+            costs_history: self.has_waited(counts && !is_hopeless, now) || is_hopeless,
+        }
     }
 
     /// Only the time for which a shortage `may_pass` counts as a wait.

@@ -301,6 +301,27 @@ fn the_last_room_is_not_for_an_acceptor_that_the_log_has_left_behind() {
     }
 }
 
+/// AD2.
+#[test]
+fn a_part_of_the_last_room_is_for_slots_that_the_log_waits_for() {
+    let (disk, mut leader) = filled();
+    let options = Options { reserve_bytes: 400_000, ..OPTIONS };
+    let mut node = Node::start_with(&disk, SEAT, options).unwrap();
+    node.handle([crate::secured::heartbeat(&leader)]).unwrap();
+    let mut send_next = |node: &mut Node| {
+        let end = leader.shares.len();
+        leader.deal(1);
+        leader.committed = Slot(end as u64);
+        node.handle([leader.accept(end..end + 1)]).unwrap();
+        node.shares().len() > end
+    };
+    let used_bytes: u64 = disk.list().unwrap().iter().map(|(_, bytes)| bytes).sum();
+    disk.set_capacity(used_bytes + 40_000);
+    node.handle([]).unwrap();
+    let taken = (0..100).take_while(|_| send_next(&mut node)).count();
+    assert!((10..100).contains(&taken), "it took {taken} slots");
+}
+
 #[test]
 fn a_failed_sync_yields_no_reply() {
     let (disk, mut leader) = filled();

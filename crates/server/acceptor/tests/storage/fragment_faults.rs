@@ -260,3 +260,22 @@ fn the_writer_does_not_run_ahead_of_releases_that_are_unread() {
         assert!(held < 12 * OPTIONS.value_file_bytes, "{held} bytes after {end} slots");
     }
 }
+
+/// DK2.
+#[test]
+fn a_low_disk_frees_the_dead_fragments_of_its_open_file() {
+    let mut history = History::new(Options {
+        value_file_bytes: 1 << 20,
+        reserve_bytes: 40_000,
+        quota_bytes: Some(1000),
+        ..OPTIONS
+    });
+    history.deal(10);
+    history.send(10).unwrap();
+    history.leader.committed = Slot(10);
+    history.kill(|_| true);
+    history.release().unwrap();
+    assert!(value_bytes(&history.disk) > 1000);
+    (0..2).for_each(|_| history.collect().unwrap());
+    assert_eq!(value_bytes(&history.disk), 0);
+}

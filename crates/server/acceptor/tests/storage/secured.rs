@@ -41,7 +41,7 @@ fn rot_the_last_share(disk: &MemoryDisk, leader: &Leader) {
     }
 }
 
-fn heartbeat(leader: &Leader) -> Request {
+pub fn heartbeat(leader: &Leader) -> Request {
     let (round, watermarks) = (Round::default(), leader.watermarks());
     Request::Confirm(leader.session(), Confirm { round, watermarks, admitted: true, healthy: true })
 }

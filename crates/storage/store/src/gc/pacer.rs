@@ -44,6 +44,9 @@ const CLEANED_PER_LOWERING: u64 = 8;
 /// 500 MB of values, and the operator would see no progress for all of those.
 const PASS_STEPS: u64 = 20;
 
+/// A log counts as at least this large when a pass for space is weighed.
+const SMALL_LOG_BYTES: u64 = 1 << 20;
+
 pub(crate) struct Pacer {
     options: Options,
     forecast: Forecast,
@@ -160,8 +163,9 @@ impl Pacer {
 
     /// Begins, goes on with or ends a pass that ignores the aim. `end` is the log's end.
     pub fn squeeze(&mut self, run: Run, totals: Totals, end: Slot) {
-        // Less than this would not free a file.
-        let worthwhile = self.options.segment_bytes;
+        // Less than this would not free a file, or else a good part of a log that is smaller than one.
+        let worthwhile =
+            self.options.segment_bytes.min(self.log_bytes(totals).max(SMALL_LOG_BYTES) / 2);
         let fresh_bytes_min = if run.is_room_wanted { worthwhile / 4 } else { worthwhile };
         self.is_tight = run.is_tight;
         if self.garbage_bytes(totals) < worthwhile / 4 {
@@ -281,6 +285,21 @@ impl Pacer {
 mod tests {
     use super::*;
 
+    fn run(before: Totals, after: Totals) -> Run {
+        let now = SystemTime::UNIX_EPOCH;
+        Run { now, before, after, history_bytes: 0, is_tight: false, is_room_wanted: false }
+    }
+
+    /// DK2.
+    #[test]
+    fn a_low_disk_has_a_log_cleaned_that_is_smaller_than_a_segment() {
+        let totals = Totals { log_bytes: 10 << 20, ..Totals::default() };
+        let options = Options::new(Default::default(), Default::default(), &Default::default());
+        let mut pacer = Pacer::new(options, totals);
+        pacer.squeeze(Run { is_tight: true, ..run(totals, totals) }, totals, Slot(100));
+        assert!(pacer.is_squeezing());
+    }
+
     #[test]
     fn clients_never_wait_for_more_than_one_pass_over_the_log() {
         let tuning =
@@ -289,15 +308,7 @@ mod tests {
         let after = Totals { log_bytes: 100_000, ..before };
         let options = Options::new(Default::default(), Default::default(), &tuning);
         let mut gc_pacer = Pacer::new(options, before);
-        let now = SystemTime::UNIX_EPOCH;
-        gc_pacer.count(Run {
-            now,
-            before,
-            after,
-            history_bytes: 0,
-            is_tight: false,
-            is_room_wanted: false,
-        });
+        gc_pacer.count(run(before, after));
         assert!(gc_pacer.clients_must_wait(after));
         assert!(gc_pacer.owed_bytes() <= after.log_bytes);
     }

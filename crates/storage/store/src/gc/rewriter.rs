@@ -2,7 +2,7 @@
 //! again, and moves the trim point past them. A value stays where it is, unless a
 //! [`Pass::Values`](crate::Pass::Values) wants it dealt afresh.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use super::job::Chunk;
 use super::pacer::{Pacer, Run};
@@ -12,6 +12,9 @@ use crate::{Options, Result, Transaction};
 
 /// What a pause saves up for dealing values afresh, in batches.
 const CREDIT_BATCHES_MAX: i64 = 2;
+
+/// Once a disk is low, no value is dealt afresh for up to this long, while the old copies are freed.
+const PAUSE_FOR_ROOM_MAX: Duration = Duration::from_secs(30);
 
 /// About as many reads as a solid-state disk serves at once.
 const READ_AHEAD_ROWS: usize = 32;
@@ -23,12 +26,21 @@ pub(crate) struct Rewriter {
     unfinished: Option<Chunk>,
     redeal_credit_bytes: i64,
     last_run: Option<SystemTime>,
+    /// How long a disk has been low.
+    tight_for: Duration,
 }
 
 impl Rewriter {
     pub fn new(options: Options, totals: Totals) -> Self {
         let pacer = Pacer::new(options.clone(), totals);
-        Self { pacer, options, unfinished: None, redeal_credit_bytes: 0, last_run: None }
+        Self {
+            pacer,
+            options,
+            unfinished: None,
+            redeal_credit_bytes: 0,
+            last_run: None,
+            tight_for: Duration::ZERO,
+        }
     }
 
     /// Whether it must not be given another chunk yet.
@@ -46,7 +58,7 @@ impl Rewriter {
     ) -> Result<Vec<Draft>> {
         assert!(chunk.is_none() || !self.is_busy());
         self.pacer.count(run);
-        self.earn_credit(run.now, run.after.value_bytes + run.after.log_bytes);
+        self.earn_credit(run);
         tx.allow_garbage(self.pacer.budget(run.after).garbage_bytes_max);
         let mut batches = Vec::new();
         if let Some(chunk) = chunk.or(self.unfinished.take_if(|_| has_room)) {
@@ -58,9 +70,14 @@ impl Rewriter {
         Ok(batches)
     }
 
-    fn earn_credit(&mut self, now: SystemTime, total_bytes: u64) {
+    fn earn_credit(&mut self, Run { now, after, is_tight, .. }: Run) {
         let elapsed = self.last_run.replace(now).and_then(|last| now.duration_since(last).ok());
-        let rate = self.options.redeal_pace.bytes_per_second(total_bytes);
+        self.tight_for =
+            if is_tight { self.tight_for + elapsed.unwrap_or_default() } else { Duration::ZERO };
+        if is_tight && self.tight_for < PAUSE_FOR_ROOM_MAX {
+            return;
+        }
+        let rate = self.options.redeal_pace.bytes_per_second(after.value_bytes + after.log_bytes);
         let earned = rate as f64 * elapsed.unwrap_or_default().as_secs_f64();
         let most = CREDIT_BATCHES_MAX * self.options.batch_bytes_max as i64;
         self.redeal_credit_bytes = self.redeal_credit_bytes.saturating_add(earned as i64).min(most);

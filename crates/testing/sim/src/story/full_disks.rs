@@ -5,11 +5,13 @@ use std::time::Duration;
 use config::Tuning;
 use paxos::{AcceptorId, KeeperId, Sharing};
 use segments::Disk;
+use store::Pass;
 
 use super::Story;
 use super::scripts::{MS, calm};
 use crate::context::Node;
 use crate::oracle::Operation;
+use crate::world::World;
 
 const RESERVE_BYTES: u64 = 48_000;
 /// The least that a configuration gives with these batches and segments. Half of it wedges the log.
@@ -25,7 +27,7 @@ const SLOW_PASS: u64 = 3000;
 /// Nothing is ever put here, so deleting it only takes a slot.
 const ABSENT_KEY: u8 = 150;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Small {
     Keepers,
     Acceptors,
@@ -68,6 +70,74 @@ fn history_is_dropped_only_once_an_acceptor_with_room_has_been_away_for_a_minute
         story.delete(saved / 2..saved);
         story.require_puts_to_resume(saved - 1);
     });
+}
+
+/// VA2 and UP14.
+#[test]
+fn a_pass_that_makes_the_disks_low_costs_no_history_and_no_put() {
+    for (small, pass) in [
+        (Small::Acceptors, Pass::Values),
+        (Small::Keepers, Pass::Values),
+        (Small::Keepers, Pass::Headers),
+    ] {
+        let mut story = with_records(small, if pass == Pass::Values { 100 } else { 1024 });
+        let oldest = story.oldest_revision();
+        story.leave_room(small, RESERVE_BYTES + 2000);
+        story.wait(1000 * MS);
+        assert!(!is_low(&mut story.world));
+        story.world.ask_for_a_pass(pass);
+        story.require("the pass to make the disks low", is_low);
+        story.send(Operation::Put { key: 100, bytes: 10 });
+        story.wait(100_000 * MS);
+        assert_eq!(story.oldest_revision(), oldest, "{small:?}, {pass:?}");
+        assert!(story.has_record(100), "{small:?}, {pass:?}");
+        let leader = usize::from(story.leader().0);
+        assert_eq!(story.world.keepers[leader].usage().unwrap().pass, None);
+    }
+}
+
+#[test]
+fn garbage_that_makes_the_disks_low_costs_no_history() {
+    for small in [Small::Acceptors, Small::Keepers] {
+        let mut story = with_records(small, 1024);
+        story.delete(30..60);
+        let revision = story.world.cx.oracle.history.latest().revision();
+        story.send(Operation::Compact { revision });
+        story.delete(0..2);
+        story.wait(1000 * MS);
+        story.leave_room(small, RESERVE_BYTES - 1000);
+        story.require("the disks to be low", is_low);
+        story.require_puts_to_resume(100);
+        assert_eq!(story.oldest_revision(), revision, "{small:?}");
+    }
+}
+
+/// One of them has been overwritten.
+fn with_records(small: Small, separate_value_bytes: usize) -> Story {
+    let tuning = Tuning {
+        segment_bytes: 10_000,
+        log_bytes_floor: 1 << 20,
+        ..small_files(separate_value_bytes, RESERVE_BYTES)
+    };
+    let mut story = calm(tuning, |scenario| {
+        (scenario.sharing, scenario.store.gc_job_bytes) = (Sharing::Shamir, 1000);
+        scenario.store.redeal_pace = config::Pace::fixed(20_000);
+    });
+    story.require_service("the first start");
+    story.world.cx.oracle.history.may_lack_space = true;
+    for key in (0..60).chain([0]) {
+        story.send(Operation::Put { key, bytes: RECORD_BYTES });
+        story.wait(50 * MS);
+    }
+    // The journals give their space back.
+    story.leave_room(small, RESERVE_BYTES + 10_000);
+    story.send(Operation::Put { key: 60, bytes: RECORD_BYTES });
+    story.wait(40_000 * MS);
+    story
+}
+
+fn is_low(world: &mut World) -> bool {
+    world.keepers.iter().any(|it| it.status(&world.cx).is_some_and(|it| it.low_on_space))
 }
 
 /// Deleted records are history, and take their room until that is dropped.
@@ -264,11 +334,7 @@ fn a_full_leader_does_not_give_way_to_a_keeper_that_is_as_full() {
 fn acceptors_give_their_last_room_to_a_new_leader_and_to_a_restart() {
     let mut story =
         with_small_disks(Small::Acceptors, Sharing::Ssms, 100, RESERVE_BYTES, QUICK_PASS);
-    for host in &story.world.acceptors {
-        let disk = &host.machine.disk;
-        let used_bytes: u64 = disk.list().unwrap().iter().map(|(_, bytes)| bytes).sum();
-        disk.set_capacity(used_bytes + RESERVE_BYTES / 10);
-    }
+    story.leave_room(Small::Acceptors, RESERVE_BYTES / 10);
     for key in 1..3 {
         story.send(Operation::Put { key, bytes: RECORD_BYTES });
         story.wait(2 * MS);
@@ -349,6 +415,16 @@ fn every_kind(small: Small, reserve_bytes: u64) {
     }
 }
 
+fn small_files(separate_value_bytes: usize, reserve_bytes: u64) -> Tuning {
+    Tuning {
+        segment_bytes: 2000,
+        batch_bytes_max: 2000,
+        reserve_bytes,
+        separate_value_bytes,
+        ..Tuning::default()
+    }
+}
+
 fn with_small_disks(
     small: Small,
     sharing: Sharing,
@@ -356,13 +432,7 @@ fn with_small_disks(
     reserve_bytes: u64,
     pass_bytes_per_second: u64,
 ) -> Story {
-    let tuning = Tuning {
-        segment_bytes: 2000,
-        batch_bytes_max: 2000,
-        reserve_bytes,
-        separate_value_bytes,
-        ..Tuning::default()
-    };
+    let tuning = small_files(separate_value_bytes, reserve_bytes);
     let mut story = calm(tuning, |scenario| {
         scenario.sharing = sharing;
         scenario.store.gc_job_bytes = 1000;
@@ -388,6 +458,24 @@ impl Story {
     fn send(&mut self, operation: Operation) {
         let leader = usize::from(self.leader().0);
         self.world.keepers[leader].call(Some(operation), &mut self.world.cx);
+    }
+
+    fn leave_room(&mut self, small: Small, free_bytes: u64) {
+        let machines = match small {
+            Small::Keepers => Vec::from_iter(self.world.keepers.iter().map(|it| &it.machine)),
+            Small::Acceptors => Vec::from_iter(self.world.acceptors.iter().map(|it| &it.machine)),
+        };
+        for disk in machines.iter().map(|it| &it.disk) {
+            let used_bytes: u64 = disk.list().unwrap().iter().map(|(_, bytes)| bytes).sum();
+            disk.set_capacity(used_bytes + free_bytes);
+        }
+    }
+
+    fn oldest_revision(&mut self) -> i64 {
+        let leader = usize::from(self.leader().0);
+        records::History::of(&self.world.keepers[leader].snapshot().unwrap())
+            .unwrap()
+            .oldest_revision
     }
 
     fn part_keepers_from(&mut self, id: KeeperId) {

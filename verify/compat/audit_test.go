@@ -187,3 +187,30 @@ func TestTheTrailOutlivesEveryKeeperAndShowsWhatACrashMayHaveDropped(t *testing.
 		t.Errorf("another trail's seal got %v", err)
 	}
 }
+
+// crashAfterFirstCall returns what the trail has of a keeper's run that answered one put.
+func crashAfterFirstCall(t *testing.T) (methods []string) {
+	c := cluster.ForTest(t, cluster.Options{})
+	leader, err := c.Leader()
+	succeed(t, err)
+	victim := c.Keepers().Except(leader)[:1]
+	client, err := c.Client(victim...)
+	succeed(t, err)
+	defer client.Close()
+	await(t, client, v3.OpPut("patient/7/dose", "20 mg"), nil)
+	victim.Kill()
+	for _, line := range trail(t, c) {
+		if line.Keeper == victim[0].Name {
+			methods = append(methods, line.Method)
+		}
+	}
+	return methods
+}
+
+// K109b
+func TestARunThatCrashesAfterItsFirstAnswerLeavesAMark(t *testing.T) {
+	t.Parallel()
+	if methods := crashAfterFirstCall(t); !slices.Contains(methods, "KeeperStarted") || slices.Contains(methods, "KeeperStopped") {
+		t.Fatalf("the trail has %v", methods)
+	}
+}

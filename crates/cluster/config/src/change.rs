@@ -98,6 +98,13 @@ impl Change<'_> {
                 nodes.join(", ")
             )
         }));
+        let floor = self.new.audit_bytes_floor();
+        if old.audit_bytes.or(new.audit_bytes).is_none() && floor < self.old.audit_bytes_floor() {
+            found.push(format!(
+                "The audit trail beyond {}, or a quarter of the live bytes if that is more, is discarded for good.",
+                ByteSize(floor)
+            ));
+        }
         found
     }
 }

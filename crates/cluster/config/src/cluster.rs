@@ -230,6 +230,16 @@ impl Cluster {
         tuning.divided_among(self.tenants_of(node))
     }
 
+    /// What a shard's audit trail may take by default, however few records it has. The trails of one
+    /// machine's shards together stay within a quarter of its quota.
+    pub fn audit_bytes_floor(&self) -> u64 {
+        let part_of_quota = |node: &Node| {
+            let quota = node.quota_bytes.or(self.tuning.quota_bytes)?;
+            Some(quota / (4 * self.tenants_of(node) as u64).max(16))
+        };
+        self.nodes.iter().filter_map(part_of_quota).fold(self.tuning.log_bytes_floor / 8, u64::min)
+    }
+
     /// The slots that `blindlog recover` brought over from a lost cluster.
     pub fn inherited_slots(&self, shard: ShardId) -> Slot {
         self.inherited_slots.get(usize::from(shard.0)).copied().unwrap_or_default()

@@ -126,3 +126,12 @@ fn the_founders_signature_covers_the_tables_and_not_the_addresses() {
         assert_eq!(parse(&signed.replace(old, new)).lists_founders(&key), still_holds, "{new}");
     }
 }
+
+/// DK9
+#[test]
+fn the_trails_of_a_machines_shards_fit_its_quota() {
+    for (place, shards) in ["[tuning]\n", "share = 7\n"].into_iter().cartesian_product([2, 32]) {
+        let text = pool(1, shards).replace(place, &format!("{place}quota_bytes = '1GiB'\n"));
+        assert!(parse(&text).audit_bytes_floor() * shards as u64 <= 1 << 28);
+    }
+}

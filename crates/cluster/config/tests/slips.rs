@@ -132,6 +132,21 @@ fn once_every_provider_is_named_a_new_zone_must_name_its_own() {
     assert!(error.unwrap_err().to_string().contains("aws-2 does not say which company"));
 }
 
+/// UP8
+#[test]
+fn every_setting_that_shortens_the_audit_trail_is_dangerous() {
+    let with = |line| parse("format = 3", &[(HISTORY, line)]).unwrap();
+    let at_one_node = [("\"acceptor-7\"", "'acceptor-7'\nquota_bytes = '500MB'")];
+    for new in [
+        with("log_bytes_floor = '500MB'"),
+        with("quota_bytes = '500MB'"),
+        parse("format = 3", &at_one_node).unwrap(),
+    ] {
+        let dangers = Change { old: &with(""), new: &new }.dangers();
+        assert!(dangers.iter().any(|it| it.contains("audit trail")), "{dangers:?}");
+    }
+}
+
 #[test]
 fn a_change_is_dangerous_if_it_could_discard_history_or_refuse_writes() {
     let with = |line| parse("format = 3", &[(HISTORY, line)]).unwrap();
@@ -139,7 +154,7 @@ fn a_change_is_dangerous_if_it_could_discard_history_or_refuse_writes() {
         ("", "history_age = '6days'"),
         ("", "history_bytes = '1TB'"),
         ("history_bytes = '2GB'", "history_bytes = '1GB'"),
-        ("", "quota_bytes = '500MB'"),
+        ("", "quota_bytes = '500GB'"),
         ("quota_bytes = '2TB'", "quota_bytes = '1TB'"),
         ("", "reserve_bytes = '1TB'"),
         ("", "batch_bytes_max = '1TB'"),

@@ -103,10 +103,15 @@ impl Identity {
     /// This node's: what it started with, until a later version is committed. An edit of its file
     /// does not count, since it may never be applied.
     pub fn tuning(&self) -> Tuning {
+        let cluster = self.tuned_by();
+        cluster.tuning_of(cluster.node(&self.node.name).unwrap_or(&self.node))
+    }
+
+    /// The file that [`Self::tuning`] comes from.
+    pub fn tuned_by(&self) -> Arc<Cluster> {
         let view = self.view();
         let later = view.committed().filter(|it| it.version > self.at_start.version);
-        let cluster = later.unwrap_or(&self.at_start);
-        cluster.tuning_of(cluster.node(&self.node.name).unwrap_or(&self.node))
+        later.unwrap_or(&self.at_start).clone()
     }
 
     /// This node's reserve and quota as committed. It has neither until it has heard of a commit.

@@ -188,6 +188,7 @@ impl Connection {
             return Box::pin(sleep(ABANDONED_TIME)).await;
         };
         turns::note_call(meter.elapsed());
+        self.await_mark_in_trail(meter.elapsed()).await;
         meter.end(metering::outcome(&answer));
         match answer {
             Ok(answer) => {
@@ -274,6 +275,7 @@ impl Connection {
         if let Some(stranger) = stranger {
             let _unread = quota.unread(CALL_WINDOW_BYTES)?;
             let checked = stream.gather_during(api.gate.check(caller, Need::Admission)).await;
+            stream.gather_during(self.await_room_in_trail()).await;
             self.audit_denial(&stranger.0, &stranger.1, checked)?;
         }
         let arrival = std::pin::pin!(async {
@@ -282,6 +284,7 @@ impl Connection {
             let memory = incoming.stream.gather_during(memory).await?;
             let is_compressed = incoming.is_compressed;
             let message = incoming.finish(&self.receiving).await?;
+            self.await_room_in_trail().await;
             if !is_compressed {
                 return Ok((message, memory));
             }

@@ -153,7 +153,7 @@ pub async fn serve(
         () = all_answered => {}
         () = api.closing.run(asked_at, || api.host.refuse_queued_writes()) => {}
     }
-    scribe.stop().await;
+    scribe.stop(asked_at).await;
     Ok(())
 }
 

@@ -90,6 +90,7 @@ impl Connection {
         let request = Request::Range(range.clone());
         let need = Need::Request(&request);
         let touch = Touch::new(Action::Read, Keys::of(&range.key, &range.range_end));
+        api.flushes.mark_start(meter.elapsed()).await;
         let mut entry = self.audit("RangeStream", &user, [touch]);
         let permit = unless_failed(api.gate.check(caller, need).await, &mut entry)?;
         unless_failed(check(&request, &range), &mut entry)?;

@@ -1,4 +1,4 @@
-//! How pages lie in a shard's ordered map. The [`Ledger`] adds them, and drops the oldest.
+//! How pages lie in a shard's ordered map. The [`Ledger`] adds them, and keeps them within their age and size.
 //!
 //! | row key      | head       | body       |
 //! |--------------|------------|------------|
@@ -7,19 +7,23 @@
 //! | `A` + number |            | its filter |
 //!
 //! Each head has the digests of its page and of the head before it, so the last vouches for them all.
+//! A large page with one client's calls is that client's, whose name follows its head. When the trail is
+//! too large, the client with the largest [`Account`] has its oldest page emptied. The head stays
+//! in the chain. If more than that belongs to no client, the oldest page of all is dropped.
 //! Pages age by the time for which leaders have served, so no wrong clock shortens their life.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use config::Tuning;
+use config::{Cluster, Tuning};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use store::{Error, Footprint, Lack, Result, Row, Snapshot, Transaction, View};
 
+use crate::account::Account;
 use crate::encode;
-use crate::page::{Digest, Label, digest_of};
+use crate::page::{Digest, Label, digest_of, owner_of};
 
 /// Opens the command, and the key of a page's row.
 pub const APPEND: u8 = b'a';
@@ -70,6 +74,7 @@ pub struct Head {
 
 pub struct Ledger {
     retention: Box<dyn Fn() -> Retention + Send + Sync>,
+    is_upgraded: Box<dyn Fn() -> bool + Send + Sync>,
     leading: Mutex<Option<Leading>>,
 }
 
@@ -82,6 +87,11 @@ struct Leading {
 }
 
 impl Retention {
+    fn of(tuning: &Tuning, floor: u64) -> Self {
+        let grows = tuning.audit_bytes.is_none();
+        Self { age: tuning.audit_age, bytes: tuning.audit_bytes.unwrap_or(floor), grows }
+    }
+
     /// Keeps all that either keeps.
     pub fn or(self, other: Self) -> Self {
         let grows = self.grows || other.grows;
@@ -89,23 +99,31 @@ impl Retention {
     }
 }
 
-impl From<&Tuning> for Retention {
-    fn from(tuning: &Tuning) -> Self {
-        let least = (tuning.log_bytes_floor / 8).min(tuning.quota_bytes.unwrap_or(u64::MAX) / 16);
-        let grows = tuning.audit_bytes.is_none();
-        Self { age: tuning.audit_age, bytes: tuning.audit_bytes.unwrap_or(least), grows }
+impl From<&Cluster> for Retention {
+    fn from(cluster: &Cluster) -> Self {
+        Self::of(&cluster.tuning, cluster.audit_bytes_floor())
     }
 }
 
 impl Default for Ledger {
     fn default() -> Self {
-        Self::following(|| Retention::from(&Tuning::default()))
+        let tuning = Tuning::default();
+        Self::following(move || Retention::of(&tuning, tuning.log_bytes_floor / 8))
     }
 }
 
 impl Ledger {
     pub fn following(retention: impl Fn() -> Retention + Send + Sync + 'static) -> Self {
-        Self { retention: Box::new(retention), leading: Mutex::default() }
+        Self {
+            retention: Box::new(retention),
+            is_upgraded: Box::new(|| true),
+            leading: Mutex::default(),
+        }
+    }
+
+    /// While `is_upgraded` says no, no page gets an owner.
+    pub fn with_upgrade(self, is_upgraded: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        Self { is_upgraded: Box::new(is_upgraded), ..self }
     }
 
     /// `command` comes from [`Page::command`](crate::Page::command). Returns false if it does not.
@@ -122,7 +140,11 @@ impl Ledger {
         extent.served_ms = self.served_ms(&extent, tx);
         extent.newest_ms = extent.newest_ms.max(*label.times_ms.end());
         let Extent { end, link: previous, newest_ms, served_ms, .. } = extent;
-        let head = encode(&Head { previous, label, newest_ms, served_ms });
+        let mut head = encode(&Head { previous, label, newest_ms, served_ms });
+        if let Some(owner) = owner_of(page).filter(|_| (self.is_upgraded)()) {
+            head.extend(owner.as_bytes());
+            Account::add_page(tx, owner.as_bytes(), end, (page.len() + filter.len()) as u64)?;
+        }
         for (kind, head, body) in [(APPEND, &head[..], page), (FILTER, &[], filter)] {
             if !body.is_empty() {
                 let (key, body) = (row_key(kind, end), command.slice_ref(body));
@@ -183,26 +205,43 @@ impl Ledger {
         let (before, served_ms) = (extent, self.served_ms(&extent, tx));
         let age = |since_ms: u64| Duration::from_millis(served_ms.saturating_sub(since_ms));
         let bytes_max = retention.bytes.max(if retention.grows { tx.live_bytes() / 4 } else { 0 });
-        for number in (extent.first..extent.end).take(DROPPED_AT_ONCE) {
-            let head: Head = decode(tx.get_uncharged(&row_key(APPEND, number))?.as_ref())?;
-            if extent.bytes <= bytes_max && age(head.served_ms) <= retention.age {
+        let mut sizes = if extent.bytes > bytes_max { Account::sizes(tx)? } else { [].into() };
+        let mut steps = 0;
+        while extent.first < extent.end && steps < DROPPED_AT_ONCE {
+            let row = tx.get_uncharged(&row_key(APPEND, extent.first))?;
+            let (head, owner) = row.as_ref().and_then(Head::of).ok_or_else(malformed)?;
+            let is_old = age(head.served_ms) > retention.age;
+            if extent.bytes <= bytes_max && !is_old {
                 break;
             }
-            for key in [APPEND, FILTER].map(|kind| row_key(kind, number)) {
-                if let Some(footprint) = tx.get_uncharged(&key)?.map(|row| row.footprint(&key)) {
-                    tx.remove(&key, footprint);
-                    extent.bytes = extent.bytes.saturating_sub(footprint.bytes() as u64);
+            steps += 1;
+            let is_emptied = Account::of(tx, owner)?.emptied_before > extent.first;
+            let unowned = extent.bytes.saturating_sub(sizes.values().sum());
+            let largest = sizes.iter().max_by_key(|it| it.1).filter(|it| *it.1 > unowned);
+            let loser = match largest.filter(|it| !is_old && !is_emptied && it.0 != owner) {
+                Some((name, _)) => {
+                    let number = Account::take_page(tx, name)?;
+                    extent.remove(tx, number, true)?;
+                    name.clone()
                 }
-            }
-            extent.first += 1;
+                None => {
+                    if !owner.is_empty() {
+                        Account::forget_page(tx, owner, extent.first)?;
+                    }
+                    extent.remove(tx, extent.first, false)?;
+                    extent.first += 1;
+                    Bytes::copy_from_slice(owner)
+                }
+            };
+            sizes.insert(loser.clone(), Account::of(tx, &loser)?.bytes);
         }
         // Without that, each new leader of an idle shard would begin to count again.
         let is_time_unsaved =
             age(before.served_ms) > (retention.age / AGEING_STEPS).max(Duration::from_hours(1));
-        if extent.first > before.first || is_time_unsaved && extent.first < extent.end {
+        if steps > 0 || is_time_unsaved && extent.first < extent.end {
             Extent { served_ms, ..extent }.save(tx);
         }
-        if extent.first - before.first < DROPPED_AT_ONCE as u64 {
+        if steps < DROPPED_AT_ONCE {
             let due = tenure.served + Duration::from_secs(1);
             self.leading.lock().iter_mut().for_each(|it| it.due = due);
         }
@@ -221,9 +260,33 @@ impl Ledger {
     }
 }
 
+impl Head {
+    /// With the name of the page's owner, or an empty one.
+    pub fn of(row: &Row) -> Option<(Self, &[u8])> {
+        postcard::take_from_bytes(row.head()).ok()
+    }
+}
+
 impl Extent {
     pub fn of(row: Option<Row>) -> Result<Self> {
         if row.is_some() { decode(row.as_ref()) } else { Ok(Self::default()) }
+    }
+
+    /// Removes a page's filter, and its events or the whole of it.
+    fn remove(&mut self, tx: &mut Transaction, number: u64, keeps_head: bool) -> Result<()> {
+        for kind in [APPEND, FILTER] {
+            let key = row_key(kind, number);
+            let Some(row) = tx.get_uncharged(&key)? else { continue };
+            let old = row.footprint(&key);
+            self.bytes = self.bytes.saturating_sub(old.bytes() as u64);
+            match keeps_head && kind == APPEND {
+                true => {
+                    self.bytes += tx.replace(&key, old, row.head(), Bytes::new()).bytes() as u64
+                }
+                false => tx.remove(&key, old),
+            }
+        }
+        Ok(())
     }
 
     fn save(&self, tx: &mut Transaction) {
@@ -235,7 +298,11 @@ pub fn row_key(kind: u8, number: u64) -> Vec<u8> {
     [&[kind][..], &number.to_be_bytes()].concat()
 }
 
-fn decode<T: DeserializeOwned>(row: Option<&Row>) -> Result<T> {
+pub fn decode<T: DeserializeOwned>(row: Option<&Row>) -> Result<T> {
     let decoded = row.and_then(|row| postcard::from_bytes(row.head()).ok());
-    decoded.ok_or_else(|| Error::damaged("a row of the audit trail is missing or malformed"))
+    decoded.ok_or_else(malformed)
+}
+
+fn malformed() -> Error {
+    Error::damaged("a row of the audit trail is missing or malformed")
 }

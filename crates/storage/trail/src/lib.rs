@@ -8,6 +8,7 @@
 //! A page is a row like a record's, so it is as secret and as durable. It takes no revision.
 //! This is trusted code: it sees keys. It has no thread or socket.
 
+mod account;
 mod event;
 mod filter;
 mod ledger;
@@ -17,9 +18,9 @@ mod search;
 
 pub use event::{Action, Branch, Call, Ending, Event, Keys, Outcome, Touch, Touches, prefix_end};
 pub use ledger::{APPEND, GIVE_UP, Ledger, Link, Retention};
-pub use page::{Page, Who};
+pub use page::{PAGE_BYTES, Page, Who};
 pub use recorder::{Book, Entry, Recorder, Sheet};
-pub use search::{Copied, Found, Purpose, Query, Search};
+pub use search::{Copied, DISCARDED, Found, Purpose, Query, Search};
 
 use serde::Serialize;
 

@@ -1,5 +1,6 @@
 //! A [`Page`] is what one keeper recorded in a few seconds. These types are part of the data format.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use aws_lc_rs::digest::{SHA256, digest};
@@ -12,6 +13,12 @@ use crate::{APPEND, Event, Sheet, encode};
 
 /// A smaller page is read as quickly as its filter would be.
 const FILTERED_BYTES_MIN: usize = 512;
+/// Before they are deflated, as is the next.
+pub const PAGE_BYTES: usize = 1 << 20;
+/// A client with more events gets pages of its own. For fewer, a page's 200 bytes would cost too much.
+const SHARED_BYTES_MAX: usize = 2 << 10;
+/// A smaller page has no owner, so that no client's flood takes its own earlier calls along.
+const OWNED_BYTES_MIN: usize = 512;
 
 pub type Digest = [u8; 32];
 
@@ -42,19 +49,56 @@ pub struct Label {
 }
 
 impl Page {
+    /// The sheets of each page.
+    pub fn lay_out(sheets: Vec<Sheet>) -> Vec<Vec<Sheet>> {
+        let bytes_of = |sheets: &[Sheet]| sheets.iter().map(|it| it.events.len()).sum::<usize>();
+        let mut by_client = BTreeMap::<_, Vec<_>>::new();
+        for sheet in sheets {
+            by_client.entry(sheet.who().client.clone()).or_default().push(sheet);
+        }
+        let (shared, own): (Vec<_>, Vec<_>) =
+            by_client.into_values().partition(|it| bytes_of(it) <= SHARED_BYTES_MAX);
+        let mut pages = Vec::<Vec<_>>::new();
+        for sheets in [shared.into_iter().flatten().collect()].into_iter().chain(own) {
+            let mut bytes = PAGE_BYTES;
+            for sheet in sheets {
+                bytes += sheet.events.len();
+                match pages.last_mut().filter(|_| bytes <= PAGE_BYTES) {
+                    Some(page) => page.push(sheet),
+                    None => {
+                        bytes = sheet.events.len();
+                        pages.push(vec![sheet]);
+                    }
+                }
+            }
+        }
+        pages
+    }
+
     /// Appends the command that stores `sheets`. It takes about a microsecond for each event.
     pub fn command(keeper: &str, id: u128, sheets: &[Sheet], to: &mut Vec<u8>) {
+        let sheets = Vec::from_iter(sheets.iter().map(|it| (it.who(), &it.events[..])));
+        let (label, filter, page) = Self::compose(keeper, id, &sheets);
+        to.extend(label.command(&filter, &page));
+    }
+
+    /// The label, the filter and the encoded page.
+    pub(crate) fn compose(
+        keeper: &str,
+        id: u128,
+        sheets: &[(&Who, &[u8])],
+    ) -> (Label, Bytes, Vec<u8>) {
         let (mut terms, mut first_ms, mut last_ms) = (Terms::default(), u64::MAX, 0);
-        for sheet in sheets {
-            terms.add_client(&sheet.who().client);
-            for event in Event::all(&sheet.events).map(|it| it.expect("a book encoded it")) {
+        for (who, events) in sheets {
+            terms.add_client(&who.client);
+            for event in Event::all(events).map(|it| it.expect("a book encoded it")) {
                 terms.add(&event);
                 first_ms = first_ms.min(event.ending.time_ms);
                 last_ms = last_ms.max(event.ending.time_ms);
             }
         }
         let sheets =
-            sheets.iter().map(|it| (it.who().clone(), compress_to_vec(&it.events, 1).into()));
+            sheets.iter().map(|&(who, events)| (who.clone(), compress_to_vec(events, 1).into()));
         let page = encode(&Self { keeper: keeper.to_owned(), id, sheets: sheets.collect() });
         let filter = (page.len() >= FILTERED_BYTES_MIN).then(|| terms.into_filter());
         let label = Label {
@@ -62,7 +106,7 @@ impl Page {
             page: digest_of(&page),
             filter: filter.as_deref().map(digest_of),
         };
-        to.extend(label.command(&filter.unwrap_or_default(), &page));
+        (label, filter.unwrap_or_default(), page)
     }
 }
 
@@ -70,6 +114,17 @@ impl Label {
     pub fn command(&self, filter: &[u8], page: &[u8]) -> Vec<u8> {
         [&encode(&(APPEND, self, filter)), page].concat()
     }
+}
+
+/// The client whose calls alone fill an encoded page.
+pub fn owner_of(page: &[u8]) -> Option<&str> {
+    // A `Page`, read without a copy.
+    type Borrowed<'a> = (&'a str, u128, Vec<((&'a str, u64), &'a [u8])>);
+    let (_, _, sheets): Borrowed = postcard::from_bytes(page).ok()?;
+    let mut clients = sheets.iter().map(|&((client, _), _)| client);
+    clients.next().filter(|&first| {
+        page.len() >= OWNED_BYTES_MIN && !first.is_empty() && clients.all(|it| it == first)
+    })
 }
 
 pub fn digest_of(bytes: &[u8]) -> Digest {

@@ -1,11 +1,12 @@
 //! A keeper's [`Recorder`] holds events until they are in the log. Each certificate has a [`Book`].
 //!
-//! No call ever waits for it. If the log takes nothing for long, memory is bounded by counting
-//! events instead of keeping them, first those of the clients that have made the most.
+//! While the log takes pages, no event is dropped: a client that makes them faster is [slowed](Recorder::is_crowded_by).
+//! While it is stalled, memory is bounded by counting events instead of keeping them, first those of the
+//! clients that have made the most.
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::UNIX_EPOCH;
 
 use parking_lot::Mutex;
@@ -25,14 +26,21 @@ const EVENT_BYTES: usize = 128;
 #[derive(Default)]
 pub struct Recorder {
     books: Mutex<HashMap<Who, Arc<Book>>>,
-    held_bytes: Arc<AtomicUsize>,
+    all: Arc<Totals>,
+}
+
+#[derive(Default)]
+struct Totals {
+    held_bytes: AtomicUsize,
+    unrecorded: AtomicU64,
+    is_stalled: AtomicBool,
 }
 
 pub struct Book {
     who: Who,
     open: Mutex<Open>,
     held_bytes: AtomicUsize,
-    held_by_all: Arc<AtomicUsize>,
+    all: Arc<Totals>,
 }
 
 #[derive(Default)]
@@ -58,21 +66,19 @@ impl Recorder {
     pub fn book(&self, who: Who) -> Arc<Book> {
         let new = |who: &Who| {
             let (open, held_bytes) = Default::default();
-            Arc::new(Book {
-                who: who.clone(),
-                open,
-                held_bytes,
-                held_by_all: self.held_bytes.clone(),
-            })
+            Arc::new(Book { who: who.clone(), open, held_bytes, all: self.all.clone() })
         };
         self.books.lock().entry(who).or_insert_with_key(new).clone()
     }
 
-    /// All events since the last call, and how many more there was no room for. Each book that had
-    /// any of those says so in an event.
-    pub fn take(&self) -> (Vec<Sheet>, u64) {
-        let (mut all, mut all_unrecorded) = (Vec::new(), 0);
+    /// The new events of each book that holds at least `bytes_min`. One that had no room for some
+    /// says so in an event.
+    pub fn take(&self, bytes_min: usize) -> Vec<Sheet> {
+        let mut all = Vec::new();
         self.books.lock().retain(|_, book| {
+            if book.held_bytes() < bytes_min {
+                return true;
+            }
             let is_in_use = Arc::strong_count(book) > 1;
             let Open { mut sheets, unrecorded } = std::mem::take(&mut *book.open.lock());
             if unrecorded > 0 {
@@ -84,20 +90,40 @@ impl Recorder {
                 });
                 book.hold(note.len());
                 sheets.push(note);
-                all_unrecorded += unrecorded;
             }
             all.extend(sheets.into_iter().map(|events| Sheet { book: book.clone(), events }));
             is_in_use || Arc::strong_count(book) > 1
         });
-        (all, all_unrecorded)
+        all
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.held_bytes.load(Relaxed)
+        self.all.held_bytes.load(Relaxed)
+    }
+
+    /// How many events were only counted, since the last call.
+    pub fn newly_unrecorded(&self) -> u64 {
+        self.all.unrecorded.swap(0, Relaxed)
+    }
+
+    /// Says whether the log has stopped taking pages.
+    pub fn set_stalled(&self, is_stalled: bool) {
+        self.all.is_stalled.store(is_stalled, Relaxed);
+    }
+
+    /// Whether the next call for `book` must wait until some of its events are in the log.
+    pub fn is_crowded_by(&self, book: &Book) -> bool {
+        book.held_bytes() > SHARE_BYTES
+            && self.held_bytes() > BYTES_MAX / 4
+            && !self.all.is_stalled.load(Relaxed)
     }
 }
 
 impl Book {
+    pub fn held_bytes(&self) -> usize {
+        self.held_bytes.load(Relaxed)
+    }
+
     pub fn begin(&self, call: &Call) -> Entry<'_> {
         let encoded = postcard::to_extend(call, Vec::with_capacity(EVENT_BYTES));
         Entry { book: self, encoded: encoded.expect("a Vec has room") }
@@ -109,10 +135,11 @@ impl Book {
     }
 
     fn add(&self, event: &[u8]) {
-        let is_heavy = self.held_bytes.load(Relaxed) > SHARE_BYTES;
+        let bytes_max = if self.held_bytes() > SHARE_BYTES { BYTES_MAX / 2 } else { BYTES_MAX };
         let open = &mut *self.open.lock();
-        if self.held_by_all.load(Relaxed) > if is_heavy { BYTES_MAX / 2 } else { BYTES_MAX } {
+        if self.all.is_stalled.load(Relaxed) && self.all.held_bytes.load(Relaxed) > bytes_max {
             open.unrecorded += 1;
+            self.all.unrecorded.fetch_add(1, Relaxed);
             return;
         }
         self.hold(event.len());
@@ -135,7 +162,7 @@ impl Book {
 
     fn hold(&self, bytes: usize) {
         self.held_bytes.fetch_add(bytes, Relaxed);
-        self.held_by_all.fetch_add(bytes, Relaxed);
+        self.all.held_bytes.fetch_add(bytes, Relaxed);
     }
 }
 
@@ -148,7 +175,7 @@ impl Sheet {
 impl Drop for Sheet {
     fn drop(&mut self) {
         self.book.held_bytes.fetch_sub(self.events.len(), Relaxed);
-        self.book.held_by_all.fetch_sub(self.events.len(), Relaxed);
+        self.book.all.held_bytes.fetch_sub(self.events.len(), Relaxed);
     }
 }
 
@@ -188,11 +215,12 @@ mod tests {
         let recorder = Recorder::default();
         let [flood, quiet] = [1, 2].map(|key_id| recorder.book(Who { key_id, ..Who::default() }));
         let method = "x".repeat(4000);
+        recorder.set_stalled(true);
         (0..20_000).for_each(|_| flood.note(&method, Outcome::Ok));
         drop(quiet.begin(&Call::default()));
         assert!(recorder.held_bytes() < BYTES_MAX);
 
-        let (sheets, unrecorded) = recorder.take();
+        let (unrecorded, sheets) = (recorder.newly_unrecorded(), recorder.take(0));
         let events = |key_id| {
             let own = sheets.iter().filter(move |it| it.who().key_id == key_id);
             own.flat_map(|it| Event::all(&it.events)).map(|it| it.unwrap().ending)
@@ -204,6 +232,23 @@ mod tests {
         assert_eq!(recorder.held_bytes(), 0);
     }
 
+    /// BK14
+    #[test]
+    fn while_the_log_takes_pages_a_flood_is_slowed_and_nothing_is_dropped() {
+        let recorder = Recorder::default();
+        let [flood, quiet] = [1, 2].map(|key_id| recorder.book(Who { key_id, ..Who::default() }));
+        let method = "x".repeat(4000);
+        (0..20_000).for_each(|_| flood.note(&method, Outcome::Ok));
+        assert_eq!(recorder.newly_unrecorded(), 0);
+        let sheets = recorder.take(0);
+        assert!(recorder.is_crowded_by(&flood) && !recorder.is_crowded_by(&quiet));
+        assert_eq!(
+            sheets.into_iter().map(|it| Event::all(&it.events).count()).sum::<usize>(),
+            20_000
+        );
+        assert!(!recorder.is_crowded_by(&flood));
+    }
+
     #[test]
     fn the_largest_transaction_is_spread_over_sheets() {
         let (recorder, key) = (Recorder::default(), [7; 256]);
@@ -211,7 +256,7 @@ mod tests {
             crate::Touch::new(crate::Action::Read, crate::Keys::Range(&key, Some(&[8; 256])));
         let call = Call { touches: vec![touch; 10_000].into(), ..Call::default() };
         recorder.book(Who::default()).begin(&call).end(Ending::of(Outcome::Ok));
-        let (sheets, _) = recorder.take();
+        let sheets = recorder.take(0);
         assert!(sheets.iter().all(|it| it.events.len() <= 2 * SHEET_BYTES));
         let events = sheets.iter().flat_map(|it| Event::all(&it.events));
         assert_eq!(events.map(|it| it.unwrap().call.touches.len()).sum::<usize>(), 10_000);

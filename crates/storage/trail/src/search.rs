@@ -7,10 +7,14 @@ use miniz_oxide::inflate::decompress_to_vec_with_limit;
 use serde::{Deserialize, Serialize};
 use store::{Result, Row, View};
 
+use crate::account::Account;
 use crate::filter::may_match;
 use crate::ledger::{APPEND, EXTENT, Extent, FILTER, Head, Link, row_key};
 use crate::page::{Digest, Label, digest_of};
-use crate::{Event, Page};
+use crate::{Action, Call, Ending, Event, Keys, Page, Touch, Who, encode};
+
+/// The method of the event that stands for a client's emptied pages, at the time of the last.
+pub const DISCARDED: &str = "Discarded";
 
 /// One search ends once it has got past any of these.
 const FOUND_BYTES: usize = 1 << 20;
@@ -33,7 +37,7 @@ pub struct Query {
 pub enum Purpose {
     #[default]
     Events,
-    /// Reads and checks every page, and returns nothing of it.
+    /// Reads and checks every page, and returns only what is [`DISCARDED`].
     Verify,
     /// Returns each page whole, for a backup.
     Copy,
@@ -132,9 +136,20 @@ impl Found {
 impl<V: View> Walk<'_, V> {
     /// Returns the page's link, unless something is wrong with it.
     fn visit(&mut self, row: &Row) -> Result<Option<Link>> {
-        let follows = |head: &Head| self.found.link.is_none_or(|it| it == head.previous);
-        let Some(Head { label, .. }) = head_of(row).filter(follows) else { return Ok(None) };
+        let follows = |(head, _): &(Head, _)| self.found.link.is_none_or(|it| it == head.previous);
+        let Some((Head { label, .. }, owner)) = Head::of(row).filter(follows) else {
+            return Ok(None);
+        };
         let (query, link) = (self.query, Some(digest_of(row.head())));
+        if !owner.is_empty()
+            && let Some(later) =
+                Account::of(self.view, owner)?.emptied_before.checked_sub(self.found.next + 1)
+        {
+            if later == 0 {
+                self.note_discarded(owner, &label);
+            }
+            return Ok(link);
+        }
         let mut may_have = query.covers(*label.times_ms.start(), *label.times_ms.end());
         let mut filter = Bytes::new();
         if let Some(digest) = label.filter.filter(|_| may_have) {
@@ -148,6 +163,27 @@ impl<V: View> Walk<'_, V> {
         let Some(page) = self.body(Some(row), label.page)? else { return Ok(None) };
         self.copy(&label, &filter, &page);
         Ok(if query.purpose == Purpose::Events { self.sift(&page).and(link) } else { link })
+    }
+
+    /// Those calls may have had any key, user or earlier time.
+    fn note_discarded(&mut self, owner: &[u8], last: &Label) {
+        let who = Who { client: String::from_utf8_lossy(owner).into(), key_id: 0 };
+        let touches = [Touch::new(Action::Administer, Keys::under(&[]))].into_iter().collect();
+        let event = encode(&Event {
+            call: Call { method: DISCARDED, touches, ..Call::default() },
+            ending: Ending { time_ms: *last.times_ms.end(), ..Ending::default() },
+        });
+        let id = u128::from_le_bytes(*last.page.first_chunk().expect("it has 32 bytes"));
+        let (label, filter, page) = Page::compose("", id, &[(&who, &event)]);
+        self.copy(&label, &filter, &page);
+        let is_wanted = self.query.client.as_ref().is_none_or(|it| *it == who.client);
+        if is_wanted && self.query.purpose != Purpose::Copy {
+            self.found.pages.push(Page {
+                keeper: String::new(),
+                id,
+                sheets: vec![(who, event.into())],
+            });
+        }
     }
 
     fn copy(&mut self, label: &Label, filter: &[u8], page: &[u8]) {
@@ -206,5 +242,5 @@ impl Query {
 }
 
 fn head_of(row: &Row) -> Option<Head> {
-    postcard::from_bytes(row.head()).ok()
+    Some(Head::of(row)?.0)
 }

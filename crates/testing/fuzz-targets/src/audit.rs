@@ -58,7 +58,7 @@ fn page_of(events: &[u8]) -> Bytes {
     for Event { call, ending } in Event::all(events).flatten() {
         recorder.book(Who::default()).begin(&call).end(ending);
     }
-    Page::command("keeper-a1", 1, &recorder.take().0, &mut command);
+    Page::command("keeper-a1", 1, &recorder.take(0), &mut command);
     command.into()
 }
 

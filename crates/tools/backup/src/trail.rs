@@ -50,7 +50,7 @@ impl Plan {
                 trails[pack.shard] += pack.bytes;
             }
         }
-        let (new, shards) = (Retention::from(&cluster.tuning), cluster.shards().len());
+        let (new, shards) = (Retention::from(cluster), cluster.shards().len());
         let needed = |old_room: u64| {
             let of_shard = |first| {
                 trails
@@ -70,8 +70,7 @@ impl Plan {
         let room = |it: Retention, shards: usize| {
             it.bytes.max(u64::from(it.grows) * record_bytes / 3 / shards as u64)
         };
-        let old =
-            self.old_cluster(cluster, drop).await?.map_or(new, |it| Retention::from(&it.tuning));
+        let old = self.old_cluster(cluster, drop).await?.map_or(new, |it| Retention::from(&it));
         Ok(Some(needed(room(old, trails.len())))
             .filter(|&it| it > room(new, shards))
             .map(|_| needed(u64::MAX)))

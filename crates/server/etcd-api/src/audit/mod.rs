@@ -20,8 +20,23 @@ pub use calls::{User, ending, ending_of_kv, unless_failed};
 pub use scribe::{Flushes, Scribe};
 
 const FLUSH_PATIENCE: Duration = Duration::from_secs(5);
+const CROWDED_PAUSE: Duration = Duration::from_millis(20);
 
 impl Connection {
+    /// Holds up a client whose calls come faster than the log takes their events.
+    pub async fn await_room_in_trail(&self) {
+        while self.api.host.recorder().is_crowded_by(&self.book) {
+            Box::pin(tokio::time::sleep(CROWDED_PAUSE)).await;
+        }
+    }
+
+    /// Comes before the answer to a call that has `waited` so long, and whose event a crash would drop.
+    pub async fn await_mark_in_trail(&self, waited: Duration) {
+        if self.book.held_bytes() > 0 {
+            self.api.flushes.mark_start(waited).await;
+        }
+    }
+
     pub async fn flush_trail(&self) -> Result<Answer, Status> {
         self.api.gate.check(&self.caller, crate::rights::Need::Administration).await?;
         match tokio::time::timeout(FLUSH_PATIENCE, self.api.flushes.flush()).await {

@@ -2,16 +2,19 @@
 //! in turn. A keeper that gets no calls writes nothing.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use keeper::{State, Trouble};
 use keeper_server::{Command, Host};
 use paxos::ShardId;
 use store::ClientId;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
-use trail::{Outcome, Page, Recorder, Sheet, Who};
+use trail::{Outcome, PAGE_BYTES, Page, Recorder, Sheet, Who};
 
 use crate::readers::off_thread;
 
@@ -20,12 +23,21 @@ const GATHERING_TIME: Duration = Duration::from_secs(4);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-/// A keeper has five seconds to stop, and its clients get 3.75 of them.
+/// A keeper has five seconds to stop, and its clients get 3.75 of them. What they leave of those can be
+/// used too, while the log takes pages.
 const STOP_TIME: Duration = Duration::from_millis(500);
-/// Before they are deflated.
-const PAGE_BYTES: usize = 1 << 20;
+const CLIENTS_STOP_TIME: Duration = Duration::from_millis(3750);
+/// A log that has taken no page for so long is stalled. That is more than an election takes.
+const STALL_TIME: Duration = Duration::from_secs(5);
+/// How long a run's first answers can be held up by the mark of its start.
+const MARK_PATIENCE: Duration = Duration::from_secs(1);
+/// With so much held, the books that have an eighth of it are stored before their time.
+const EARLY_BYTES: usize = 512 << 10;
+/// So many full pages are on their way at once, or up to 64 times as many small ones.
+const PAGES_AT_ONCE: usize = 4;
 
 pub struct Scribe {
+    host: Host,
     flushes: Flushes,
     task: JoinHandle<()>,
 }
@@ -35,29 +47,49 @@ pub struct Flushes {
     asked: watch::Sender<Asked>,
     /// The last that has been carried out.
     done: watch::Sender<u64>,
+    /// Whether the run's start is in the log, or has been waited for in vain.
+    is_marked: Arc<AtomicBool>,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Asked {
     flush: u64,
     is_last: bool,
+    /// Even if no call has been recorded yet.
+    marks_start: bool,
 }
 
 impl Scribe {
     pub fn start(host: Host, flushes: Flushes) -> Self {
-        Self { task: tokio::spawn(run(host, flushes.clone())), flushes }
+        Self { task: tokio::spawn(run(host.clone(), flushes.clone())), host, flushes }
     }
 
     /// Once no more calls are answered.
-    pub async fn stop(self) {
+    pub async fn stop(mut self, asked_at: Instant) {
         self.flushes.asked.send_modify(|it| it.is_last = true);
-        if timeout(STOP_TIME, self.task).await.is_err() {
-            tracing::warn!("stopping before the end of the audit trail is in the log");
+        let mut before = self.host.recorder().held_bytes();
+        while timeout(STOP_TIME, &mut self.task).await.is_err() {
+            let left = self.host.recorder().held_bytes();
+            if left >= std::mem::replace(&mut before, left)
+                || asked_at.elapsed() > CLIENTS_STOP_TIME
+            {
+                return tracing::warn!("stopping before the end of the audit trail is in the log");
+            }
         }
     }
 }
 
 impl Flushes {
+    /// Returns once a crash would leave a mark in the trail. The caller has `waited` so long already.
+    pub async fn mark_start(&self, waited: Duration) {
+        if !self.is_marked.load(Relaxed) {
+            self.asked.send_modify(|it| it.marks_start = true);
+            let Some(patience) = MARK_PATIENCE.checked_sub(waited) else { return };
+            _ = Box::pin(timeout(patience, self.flush())).await;
+            self.is_marked.store(true, Relaxed);
+        }
+    }
+
     /// Returns once all that has been recorded is in the log.
     pub async fn flush(&self) {
         self.asked.send_modify(|it| it.flush += 1);
@@ -71,44 +103,68 @@ async fn run(host: Host, flushes: Flushes) {
     let (own, mut asked) = (host.recorder().book(Who::default()), flushes.asked.subscribe());
     own.note("KeeperStarted", Outcome::Ok);
     let (mut waiting, mut pages) = (Vec::<Sheet>::new(), 0);
+    let (mut bytes_min, mut empty_at) = (0, Instant::now());
     loop {
-        let Asked { flush, is_last } = *asked.borrow_and_update();
-        if is_last {
-            own.note("KeeperStopped", Outcome::Ok);
+        let Asked { flush, is_last, marks_start } = *asked.borrow_and_update();
+        if bytes_min == 0 || is_last || flush > *flushes.done.borrow() {
+            (bytes_min, empty_at) = (0, Instant::now());
         }
-        let (sheets, unrecorded) = host.recorder().take();
-        meters::UNRECORDED_CALLS.inc_by(unrecorded);
-        waiting.extend(sheets);
-        while waiting.iter().any(|it| pages > 0 || *it.who() != Who::default()) {
-            let mut bytes = 0;
-            let fits = |it: &&Sheet| {
-                bytes += it.events.len();
-                bytes <= PAGE_BYTES
-            };
-            let count = waiting.iter().take_while(fits).count().max(1);
-            store(&host, waiting.drain(..count).collect(), pages).await;
-            pages += 1;
+        waiting.extend(host.recorder().take(bytes_min));
+        if pages > 0 || marks_start || waiting.iter().any(|it| *it.who() != Who::default()) {
+            pages += store_all(&host, std::mem::take(&mut waiting), pages).await;
+            // Only now, since pages overtake each other.
+            if is_last {
+                own.note("KeeperStopped", Outcome::Ok);
+                store_all(&host, host.recorder().take(0), pages).await;
+            }
         }
         flushes.done.send_replace(flush);
         if is_last {
             return;
         }
-        tokio::select! {
-            _ = asked.changed() => {}
-            () = gather(host.recorder(), waiting.iter().map(|it| it.events.len()).sum()) => {}
+        let taken_bytes = waiting.iter().map(|it| it.events.len()).sum();
+        bytes_min = tokio::select! {
+            _ = asked.changed() => 0,
+            bytes_min = gather(host.recorder(), taken_bytes, &mut empty_at) => bytes_min,
+        };
+    }
+}
+
+/// Waits until much is held, or what is beyond `taken_bytes` has waited long enough. Returns how much
+/// a book must hold to be stored now.
+async fn gather(recorder: &Recorder, taken_bytes: usize, empty_at: &mut Instant) -> usize {
+    loop {
+        if recorder.held_bytes() == taken_bytes {
+            *empty_at = Instant::now();
+        }
+        sleep(POLL_INTERVAL).await;
+        if empty_at.elapsed() >= GATHERING_TIME {
+            return 0;
+        } else if recorder.held_bytes() >= EARLY_BYTES {
+            return EARLY_BYTES / 8;
         }
     }
 }
 
-/// Returns once there is half a page, or what is beyond `taken_bytes` has waited long enough.
-async fn gather(recorder: &Recorder, taken_bytes: usize) {
-    let mut empty_at = Instant::now();
-    while empty_at.elapsed() < GATHERING_TIME && recorder.held_bytes() < PAGE_BYTES / 2 {
-        if recorder.held_bytes() == taken_bytes {
-            empty_at = Instant::now();
+/// Returns how many pages they made. Meanwhile it tells the recorder whether the log is stalled.
+async fn store_all(host: &Host, sheets: Vec<Sheet>, first_turn: usize) -> usize {
+    let (recorder, pages) = (host.recorder(), Page::lay_out(sheets));
+    let (count, room) = (pages.len(), &Semaphore::new(PAGES_AT_ONCE * PAGE_BYTES));
+    let store = |(turn, sheets): (usize, Vec<Sheet>)| async move {
+        let bytes = sheets.iter().map(|it| it.events.len()).sum::<usize>();
+        let _room = room.acquire_many(bytes.clamp(PAGE_BYTES / 64, PAGE_BYTES) as u32).await;
+        store(host, sheets.into(), turn).await;
+    };
+    let mut storing = FuturesUnordered::from_iter((first_turn..).zip(pages).map(store));
+    let mut stored_at = Instant::now();
+    while !storing.is_empty() {
+        if timeout(POLL_INTERVAL, storing.next()).await.is_ok() {
+            stored_at = Instant::now();
         }
-        sleep(POLL_INTERVAL).await;
+        recorder.set_stalled(stored_at.elapsed() > STALL_TIME);
+        meters::UNRECORDED_CALLS.inc_by(recorder.newly_unrecorded());
     }
+    count
 }
 
 /// Tries until some shard has committed the page.

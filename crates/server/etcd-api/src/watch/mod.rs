@@ -162,7 +162,12 @@ pub async fn serve(
     let reads_status = Fault::reads_status(&request);
     let shard = NamedShard::of(request.headers());
     let mut stream = Inflow::new(request.into_body());
-    let checked = stream.gather_during(api.gate.check(caller, Need::Admission)).await;
+    let admit = async {
+        connection.await_room_in_trail().await;
+        api.flushes.mark_start(Duration::ZERO).await;
+        api.gate.check(caller, Need::Admission).await
+    };
+    let checked = stream.gather_during(admit).await;
     match connection.audit_denial("Watch", &user, checked) {
         Ok(_) => {}
         Err(status) if status.code() == Code::PermissionDenied => return grpc::fail(to, status),
@@ -291,7 +296,11 @@ impl Watches {
 
     async fn obey(&mut self, request: Bytes, requests: &mut Requests) -> Result<(), Status> {
         match grpc::decode::<WatchRequest>(request)?.request_union {
-            Some(CreateRequest(watch)) => self.create(watch, requests).await?,
+            Some(CreateRequest(watch)) => {
+                let room = self.call.connection.await_room_in_trail();
+                requests.stream.gather_during(room).await;
+                self.create(watch, requests).await?
+            }
             Some(CancelRequest(cancel)) => {
                 if let Some(Open { task, .. }) = self.by_id.get(&cancel.watch_id) {
                     task.abort();

@@ -1,6 +1,7 @@
 //! The audit trail's pages, in the real store.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,13 +14,17 @@ use crate::rig::*;
 
 /// One client reads these patients.
 fn page(patients: std::ops::Range<u32>) -> Bytes {
+    page_of(&format!("ward-{}", patients.start), patients)
+}
+
+fn page_of(client: &str, patients: std::ops::Range<u32>) -> Bytes {
     let (recorder, mut command) = (Recorder::default(), Vec::new());
-    let book = recorder.book(Who { client: format!("ward-{}", patients.start), key_id: 1 });
+    let book = recorder.book(Who { client: client.into(), key_id: 1 });
     for key in patients.map(|it| format!("patient/{it}/notes")) {
         let touches = [Touch::new(Action::Read, Keys::One(key.as_bytes()))].into_iter().collect();
         book.begin(&Call { touches, ..Call::default() }).end(Ending::of(Outcome::Ok));
     }
-    Page::command("keeper", 0, &recorder.take().0, &mut command);
+    Page::command("keeper", 0, &recorder.take(0), &mut command);
     command.into()
 }
 
@@ -73,13 +78,61 @@ fn the_oldest_pages_go_by_size_or_by_time_served_and_never_by_the_clock() {
         assert!(!found.is_broken);
         found.kept
     };
-    filled(&mut rig);
+    rig.execute((0..10).map(|it| page_of("ward", 1000 * it..1000 * (it + 1))).collect());
+    rig.commit();
     let all_bytes = rig.reader.usage().live_bytes;
     rig.now += Duration::from_hours(100_000);
     assert_eq!(lead(&mut rig, all_bytes, 50), 0..10);
     assert_eq!(lead(&mut rig, all_bytes * 45 / 100, 2), 6..10);
     assert_eq!(lead(&mut rig, all_bytes, 110), 10..10);
     assert_eq!(rig.rows(), 1);
+}
+
+/// The methods of each client's calls that concern patient 7, after `flood` has overfilled the trail.
+fn left_after(flood: impl Iterator<Item = Bytes>) -> BTreeSet<(String, String)> {
+    let mut rig = Rig::new(FOREVER);
+    let retention = Retention { age: Duration::MAX, bytes: 200_000, grows: false };
+    rig.lead_with(Records::new(FOREVER).with_trail(Ledger::following(move || retention)));
+    rig.since_last_run = Some(Duration::from_secs(1));
+    for page in [page_of("ward", 7..8), page_of("lab", 0..1000), page_of("kiosk", 7..8)]
+        .into_iter()
+        .chain(flood)
+    {
+        assert!(rig.execute(vec![page])[0].is_ok());
+        rig.settle();
+    }
+    let view = rig.reader.snapshot();
+    assert!(Ledger::reach(&view).unwrap().0 <= retention.bytes && !verify(&view).is_broken);
+
+    let mut restored = Rig::new(FOREVER);
+    let copies = search(&view, Query::to(trail::Purpose::Copy)).copies;
+    restored.execute(copies.into_iter().map(|it| it.command).collect());
+    restored.commit();
+    let [left, copied] = [view, restored.reader.snapshot()].map(|view| {
+        let found = search(&view, Query { prefix: "patient/7/".into(), ..Query::default() });
+        let sheets = found.pages.iter().flat_map(|it| &it.sheets);
+        BTreeSet::from_iter(sheets.flat_map(|(who, events)| {
+            Event::all(events).map(|it| (who.client.clone(), it.unwrap().call.method.into()))
+        }))
+    });
+    assert_eq!(left, copied);
+    left
+}
+
+/// K127
+#[test]
+fn a_flood_pushes_out_only_itself_and_that_is_marked() {
+    let left = left_after((1..100).map(|it| page_of("kiosk", 2000 * it..2000 * (it + 1))));
+    let wanted = [("ward", ""), ("lab", ""), ("kiosk", ""), ("kiosk", trail::DISCARDED)];
+    assert_eq!(left, wanted.map(|(client, method)| (client.into(), method.into())).into());
+}
+
+/// K127b
+#[test]
+#[should_panic(expected = "the ward's read is gone")]
+fn a_long_trickle_pushes_out_no_other_client() {
+    let left = left_after((0..2000).map(|_| page_of("kiosk", 8..9)));
+    assert!(left.iter().any(|it| it.0 == "ward"), "the ward's read is gone");
 }
 
 /// One row is missing, or is that of another trail. The last field says whether it was the last one asked for.

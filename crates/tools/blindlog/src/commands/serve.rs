@@ -159,10 +159,12 @@ async fn prepare_keeper(
     let has_branches = cluster.partitioning.has_branches();
     let records = move |identity: &net::Identity| {
         let (identity, audited, upgraded) = (identity.clone(), identity.clone(), identity.clone());
-        let trail = trail::Ledger::following(move || trail_retention(&audited));
+        let is_upgraded = move || config::is_upgraded(upgraded.view().protocol());
+        let trail = trail::Ledger::following(move || trail_retention(&audited))
+            .with_upgrade(is_upgraded.clone());
         let retention = move || retention(&identity);
         Records::following(retention)
-            .with_upgrade(move || config::is_upgraded(upgraded.view().protocol()))
+            .with_upgrade(is_upgraded)
             .with_trail(trail)
             .with_branches(has_branches)
             .with_shard_key(shard_key.clone())
@@ -179,8 +181,8 @@ fn retention(identity: &net::Identity) -> Retention {
 }
 
 fn trail_retention(identity: &net::Identity) -> trail::Retention {
-    trail::Retention::from(&identity.tuning())
-        .or((&identity.view().committed_or_file().tuning).into())
+    let committed = trail::Retention::from(&**identity.view().committed_or_file());
+    committed.or(trail::Retention::from(&*identity.tuned_by()))
 }
 
 /// Clients come back as soon as the port opens, and until it has caught up and has its links they

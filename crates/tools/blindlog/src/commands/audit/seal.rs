@@ -6,7 +6,7 @@ use std::pin::pin;
 use anyhow::{Result, ensure};
 use backup::Time;
 use futures_util::TryStreamExt;
-use trail::{Link, Purpose, Query};
+use trail::{Event, Link, Purpose, Query};
 use transfer::Source;
 
 use crate::output::{counted, say};
@@ -26,6 +26,15 @@ pub async fn verify(shards: &[Source], earlier: Option<Seal>) -> Result<()> {
         let (mut search, mut last) = (pin!(source.search_trail(&query)), Default::default());
         while let Some(found) = search.try_next().await? {
             flaws.extend(super::flaw(shard, &found));
+            for (who, events) in found.pages.iter().flat_map(|it| &it.sheets) {
+                for event in Event::all(events) {
+                    say(format!(
+                        "Shard {shard} was full, and has discarded calls of {:?}, which had the most, up to {}.",
+                        who.client,
+                        Time(event?.ending.time_ms)
+                    ));
+                }
+            }
             last = found;
         }
         seal.0.push(last.link.map_or_else(Default::default, |link| (last.next, link)));

@@ -32,3 +32,31 @@ func TestKeysAreRestoredWithTheirLeases(t *testing.T) {
 		}
 	}
 }
+
+func TestUndoingARevokeDoesNotShortenTheLease(t *testing.T) {
+	t.Parallel()
+	s, v := startSite(t, cluster.Options{}), newVault(t)
+	put := func(key string, lease clientv3.LeaseID) {
+		s.do(clientv3.OpPut("patient/7/"+key, secret, clientv3.WithLease(lease)))
+	}
+	grant := func(ctx context.Context) (*clientv3.LeaseGrantResponse, error) { return s.client.Grant(ctx, 3600) }
+	seen := call(t, grant).ID
+	put("a", seen)
+	v.backUp(s).succeeds(upToDate)
+	unseen := call(t, grant).ID
+	put("b", seen)
+	put("c", unseen)
+	before := quietMoment()
+	for _, lease := range []clientv3.LeaseID{seen, unseen} {
+		_, err := s.client.Revoke(t.Context(), lease)
+		must(t, err)
+	}
+	v.backUp(s).succeeds(upToDate)
+	v.restore(s, "--prefix=patient/7/", "--at", before).succeeds(fmt.Sprintf("lease revoke %x", unseen))
+	for lease, ttl := range map[clientv3.LeaseID]int64{seen: 3600, unseen: clientv3.MaxLeaseTTL} {
+		left, err := s.client.TimeToLive(t.Context(), lease)
+		if must(t, err); left.GrantedTTL != ttl {
+			t.Errorf("a lease was granted again for %d s, and not for %d", left.GrantedTTL, ttl)
+		}
+	}
+}

@@ -16,7 +16,7 @@ use futures_util::future::ready;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use keeper_server::shard_key::ShardMap;
 use tokio::sync::Mutex;
-use transfer::{Erasures, KeyValue, Source, one_by_one};
+use transfer::{Erasures, KeyValue, Leases, Source, one_by_one};
 
 use crate::Plan;
 use crate::erasures::Destination;
@@ -26,6 +26,8 @@ use crate::selection::fingerprint;
 const EDIT_BYTES: usize = 64;
 /// A lease that is granted again lasts at least until its keys are in.
 const LEASE_TTL_MIN: i64 = 60;
+/// For one whose TTL the backup lacks. Any shorter guess could delete the restored records too soon.
+const LEASE_TTL_UNKNOWN: i64 = 9_000_000_000;
 const TRANSACTIONS_AT_ONCE: usize = 8;
 
 pub struct Reversal {
@@ -39,6 +41,8 @@ pub struct Reversal {
     /// Each key with its present revision, or 0 if it is absent.
     to_put: HashMap<Bytes, i64>,
     to_delete: Vec<(Bytes, i64)>,
+    /// The highest TTL that any record has for its lease. Those read after it had ended have 0.
+    leases: Leases,
     pub unchanged: usize,
 }
 
@@ -63,8 +67,13 @@ impl Reversal {
         let summary = |it: KeyValue| {
             (Bytes::copy_from_slice(&it.key), ((fingerprint(&it.value), it.lease), it.mod_revision))
         };
-        let earlier: Vec<_> =
-            one_by_one(plan.records(&prefix)).map_ok(summary).try_collect().await?;
+        let mut leases = Leases::new();
+        let earlier = one_by_one(plan.records(&prefix)).inspect_ok(|it| {
+            let ttl = leases.entry(it.lease).or_default();
+            *ttl = it.lease_ttl.max(*ttl);
+        });
+        let earlier: Vec<_> = earlier.map_ok(summary).try_collect().await?;
+        leases.remove(&0);
         let present = cluster.fetch(keys_under(&cluster, prefix.clone()), 0);
         let mut present: HashMap<_, _> = one_by_one(present).map_ok(summary).try_collect().await?;
         let (mut to_put, mut unchanged) = (HashMap::new(), 0);
@@ -84,6 +93,7 @@ impl Reversal {
             limits,
             to_put,
             to_delete,
+            leases,
             unchanged,
         })
     }
@@ -94,11 +104,19 @@ impl Reversal {
         [absent, self.to_put.len() - absent, self.to_delete.len()]
     }
 
+    /// The ids of the leases that it grants without an end, since the backup lacks their TTLs.
+    pub fn endless_leases(&self) -> impl Iterator<Item = i64> {
+        self.leases.iter().filter(|(_, ttl)| **ttl == 0).map(|(id, _)| *id)
+    }
+
     pub async fn apply(&self) -> Result<()> {
         self.check_erasures().await?;
         let puts = one_by_one(self.plan.records(&self.prefix)).try_filter_map(|record| {
-            let KeyValue { key, value, lease, lease_ttl, .. } = record;
-            let lease = (lease != 0).then_some((lease, lease_ttl.max(LEASE_TTL_MIN)));
+            let KeyValue { key, value, lease, .. } = record;
+            let lease = self.leases.get(&lease).map(|&ttl| match ttl {
+                0 => (lease, LEASE_TTL_UNKNOWN),
+                ttl => (lease, ttl.max(LEASE_TTL_MIN)),
+            });
             let present = self.to_put.get(&key).copied();
             ready(Ok(present.map(|it| Edit {
                 key,

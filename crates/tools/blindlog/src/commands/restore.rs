@@ -132,5 +132,11 @@ pub async fn run(args: Args) -> Result<()> {
     }
     reversal.apply().await?;
     say(format!("Restored {summary}."));
+    for id in reversal.endless_leases() {
+        say(format!(
+            "Lease {id:x} had ended before the backup learned its TTL. Its records now stay until \
+             `etcdctl lease revoke {id:x}`."
+        ));
+    }
     Ok(())
 }

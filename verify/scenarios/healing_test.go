@@ -16,6 +16,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/connectivity"
 
 	"blindlog/verify/cluster"
 	"blindlog/verify/history"
@@ -169,4 +170,37 @@ func stallingProxy(t *trial.Trial, target string) (address string, stall func())
 		}
 	}()
 	return listener.Addr().String(), func() { stalls.Add(1) }
+}
+
+// K140: it has heard of no configuration, so it cannot even check a caller's rights.
+func TestOnlyAFewRequestsWaitAtANewKeeperThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	const calls, few = 500, 128
+	c := cluster.ForTest(t, cluster.Options{Tuning: map[string]any{"request_timeout": "16s"}})
+	leader, err := c.Leader()
+	must(t, err)
+	standby := c.Keepers().Except(leader)[:1]
+	c.Isolate(standby)
+	standby.Kill()
+	must(t, errors.Join(standby.Wipe(), standby.Start()))
+	connection := connect(t, c, standby[0]).ActiveConnection()
+	for ctx := patiently(t); connection.GetState() != connectivity.Ready; time.Sleep(10 * time.Millisecond) {
+		must(t, ctx.Err())
+	}
+
+	began, errs := time.Now(), make(chan error, calls)
+	for range calls {
+		go func() {
+			_, err := etcdserverpb.NewKVClient(connection).Range(t.Context(), &etcdserverpb.RangeRequest{Key: []byte("k")})
+			errs <- err
+		}()
+	}
+	for range calls - few {
+		if err := <-errs; !errors.Is(rpctypes.Error(err), rpctypes.ErrNoLeader) {
+			t.Fatal("a call during the cut ended with", err)
+		}
+	}
+	if took := time.Since(began); took > 15*time.Second {
+		t.Fatalf("the excess waited for %v", took)
+	}
 }

@@ -47,7 +47,7 @@ pub use parts::Keeper;
 use parts::{Candidacy, context};
 
 /// So many writes, and as many reads, may wait out an outage. They are a batch or two of work.
-const OUTAGE_REQUESTS_MAX: usize = 128;
+pub const OUTAGE_REQUESTS_MAX: usize = 128;
 /// Room for two of the largest writes.
 const OUTAGE_BYTES_MAX: usize = 4 << 20;
 

@@ -41,7 +41,7 @@ mod term;
 
 pub use flow::HeldBytes;
 pub use job::{Done, Job, Lane, RUNS_MAX};
-pub use keeper::{Input, Keeper, restart_point};
+pub use keeper::{Input, Keeper, OUTAGE_REQUESTS_MAX, restart_point};
 pub use messages::{Refusal, RequestId};
 pub use outbox::Output;
 pub use pending::REFUSAL_MEMORY;

@@ -36,7 +36,7 @@ use bytes::Bytes;
 use net::Identity;
 use paxos::{KeeperId, Slot};
 use store::{Reader, Snapshot};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{Semaphore, oneshot, watch};
 
 pub use calls::Answerer;
 pub use fetches::Fetches;
@@ -148,7 +148,22 @@ pub async fn await_configuration(identity: &Identity, version: Option<u64>) -> R
     let (mut views, patience) = (identity.views(), view.latest().tuning.request_timeout);
     let heard = async move { _ = views.wait_for(|it| it.directory().version() >= version).await };
     // Boxed, so that every request's task need not have room for it.
-    Box::pin(tokio::time::timeout(patience, heard)).await.map_err(|_| Refusal::NoLeader)
+    Box::pin(async move {
+        tokio::select! {
+            () = heard => Ok(()),
+            () = run_out_of(patience) => Err(Refusal::NoLeader),
+        }
+    })
+    .await
+}
+
+/// As in a keeper's own queues, only a few requests wait for the second half of their time.
+async fn run_out_of(patience: Duration) {
+    static PLACES: Semaphore = Semaphore::const_new(keeper::OUTAGE_REQUESTS_MAX);
+    tokio::time::sleep(patience / 2).await;
+    if let Ok(_place) = PLACES.try_acquire() {
+        tokio::time::sleep(patience / 2).await;
+    }
 }
 
 /// Only a keeper that knows its life binds the acceptors to it, so no write may come earlier.

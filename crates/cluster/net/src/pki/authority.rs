@@ -33,7 +33,7 @@ impl Authority {
         Self::read(&certificate_path(cluster, AUTHORITY), &key_path(cluster, AUTHORITY))
     }
 
-    /// Picks the certificate that goes with the key, and ignores any others.
+    /// Picks the last certificate that goes with the key, and ignores any others.
     pub fn read(certificates: &Path, key: &Path) -> Result<Self> {
         let pem = fs::read_to_string(key).map_err(|error| Error::file(key, error))?;
         let pair = KeyPair::from_pem(&pem).map_err(|_| {
@@ -43,7 +43,7 @@ impl Authority {
         let is_its = |der: &CertificateDer| {
             summary::parse(der).is_ok_and(|it| it.is_ca() && key_id(it.public_key().raw) == id)
         };
-        let certificate = read_certificates(certificates)?.into_iter().find(is_its);
+        let certificate = read_certificates(certificates)?.into_iter().rfind(is_its);
         let certificate = certificate.ok_or_else(|| {
             Error::file(certificates, format!("it has no CA certificate for {}", key.display()))
         })?;

@@ -34,18 +34,17 @@ impl Summary {
 
     /// `path` leads from the holder's certificate to the authority that vouches for it.
     pub(crate) fn of(path: &[CertificateDer], trusted: &[CertificateDer]) -> Result<Self> {
-        let id = |certificate| parse(certificate).map(|it| key_id(it.public_key().raw));
         let mut expires = u64::MAX;
         for certificate in path {
             let end = parse(certificate)?.validity().not_after.timestamp();
             expires = expires.min(end.try_into().unwrap_or(0));
         }
         Ok(Self {
-            key: id(&path[0])?,
+            key: key_id(parse(&path[0])?.public_key().raw),
             series: CertIdentity::read(&path[0])?.series,
             expires,
-            authority: id(&path[path.len() - 1])?,
-            trusts: trusted.iter().map(id).collect::<Result<_>>()?,
+            authority: authority_id(&path[path.len() - 1])?,
+            trusts: trusted.iter().map(authority_id).collect::<Result<_>>()?,
         })
     }
 
@@ -62,6 +61,12 @@ impl Summary {
         let time = i64::try_from(self.expires).ok().map(time::OffsetDateTime::from_unix_timestamp);
         time.and_then(|time| time.ok()).map_or("never".into(), |time| time.date().to_string())
     }
+}
+
+/// A certificate names its issuer, so the same key under another name is another authority.
+pub(super) fn authority_id(certificate: &CertificateDer) -> Result<KeyId> {
+    let parsed = parse(certificate)?;
+    Ok(key_id(&[parsed.public_key().raw, parsed.subject().as_raw()].concat()))
 }
 
 fn unix_seconds(time: SystemTime) -> u64 {

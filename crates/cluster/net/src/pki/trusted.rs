@@ -8,7 +8,6 @@ use rustls::pki_types::CertificateDer;
 
 use super::{AUTHORITY, certificate_path, key_path, read_certificates};
 use super::{requests, summary, to_pem, write_whole};
-use crate::cert_identity::key_id;
 use crate::{Error, Result};
 
 /// Lets the first authority in `file` take over, without its key. Earlier ones stay trusted.
@@ -33,7 +32,7 @@ pub fn has_outside_authority(cluster: &Cluster) -> bool {
 }
 
 pub fn issuing_authority(cluster: &Cluster) -> Result<KeyId> {
-    Ok(key_id(summary::parse(&last(cluster)?)?.public_key().raw))
+    summary::authority_id(&last(cluster)?)
 }
 
 pub fn retire_earlier_authorities(cluster: &Cluster) -> Result<()> {

@@ -325,6 +325,28 @@ fn a_ca_whose_certificates_nodes_would_refuse_is_not_taken() {
 }
 
 #[test]
+fn a_ca_with_the_same_key_and_a_new_name_is_another_authority() {
+    let site = Site::new();
+    describe(&site);
+    shell(
+        &site,
+        "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=2026 -keyout ca.key -out 2026.pem
+         openssl req -x509 -new -key ca.key -subj /CN=2027 -out 2027.pem",
+    );
+    site.run("init hospital.toml --dir admin --ca 2026.pem --ca-key ca.key").unwrap();
+    let _nodes = start_from_bundles(&site);
+    admin(&site, "cert new-authority --ca 2027.pem --ca-key ca.key").unwrap();
+    let retire = || admin(&site, "cert retire-authorities");
+    assert_refused(retire(), "has no certificate from the new authority");
+    hand_out(&site);
+    admin(&site, "cert issue --all").unwrap();
+    hand_out(&site);
+    retire().unwrap();
+    hand_out(&site);
+    assert!(call(&site, "machines/pharmacy", "put prescription/1 aspirin"));
+}
+
+#[test]
 fn a_folder_without_the_site_key_says_so_when_it_makes_a_keepers_bundle() {
     let site = Site::new();
     describe(&site);

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -56,7 +57,8 @@ func upgradeAfterARollback(t *trial.Trial) {
 
 	standby := t.Keepers().Except(t.Leader())[0]
 	t.Must(standby.Stop(syscall.SIGTERM))
-	refusal, err := exec.Command(present, "serve", "--node", standby.Name, "--config", t.Config()).CombinedOutput()
+	itsOwn := filepath.Join(standby.Data(), "../..", standby.Name+".toml")
+	refusal, err := exec.Command(present, "serve", "--node", standby.Name, "--config", itsOwn).CombinedOutput()
 	t.Require(err != nil && strings.Contains(string(refusal), "has gone on to protocol"), "the earlier release said: %s", refusal)
 	t.Revive(cluster.Nodes{standby})
 	t.Must(t.AwaitHealthy())

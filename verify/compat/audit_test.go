@@ -188,8 +188,9 @@ func TestTheTrailOutlivesEveryKeeperAndShowsWhatACrashMayHaveDropped(t *testing.
 	}
 }
 
-// crashAfterFirstCall returns what the trail has of a keeper's run that answered one put.
-func crashAfterFirstCall(t *testing.T) (methods []string) {
+// K109b
+func TestARunThatCrashesAfterItsFirstAnswerLeavesAMark(t *testing.T) {
+	t.Parallel()
 	c := cluster.ForTest(t, cluster.Options{})
 	leader, err := c.Leader()
 	succeed(t, err)
@@ -199,18 +200,13 @@ func crashAfterFirstCall(t *testing.T) (methods []string) {
 	defer client.Close()
 	await(t, client, v3.OpPut("patient/7/dose", "20 mg"), nil)
 	victim.Kill()
+	var methods []string
 	for _, line := range trail(t, c) {
 		if line.Keeper == victim[0].Name {
 			methods = append(methods, line.Method)
 		}
 	}
-	return methods
-}
-
-// K109b
-func TestARunThatCrashesAfterItsFirstAnswerLeavesAMark(t *testing.T) {
-	t.Parallel()
-	if methods := crashAfterFirstCall(t); !slices.Contains(methods, "KeeperStarted") || slices.Contains(methods, "KeeperStopped") {
+	if !slices.Contains(methods, "KeeperStarted") || slices.Contains(methods, "KeeperStopped") {
 		t.Fatalf("the trail has %v", methods)
 	}
 }

@@ -4,6 +4,8 @@
 //! erasure may have got further in them than in the view, or the other way round. So each look at
 //! them checks, under their lock, that both [agree](Queue::agrees_with) on the revision in question.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use parking_lot::MutexGuard;
 use store::{Error, KEY_WORK, View};
@@ -11,7 +13,7 @@ use store::{Error, KEY_WORK, View};
 use super::Counts;
 use super::buckets::{BUCKETS_AT_ONCE, Buckets, Stretch, ends_by};
 use crate::erasure::Queue;
-use crate::rows::{Counters, Latest, Stamp, Version};
+use crate::rows::{Counters, Latest, Stamp, Version, successor};
 
 /// Adding a bucket costs about this much at the newest revision, and a key's work at a past one.
 const BUCKET_WORK: u64 = KEY_WORK / 32;
@@ -39,6 +41,8 @@ pub struct Rows<'a, V> {
     scan: Option<Scan<'a>>,
     /// Where the next scan begins.
     rest: Option<Bytes>,
+    /// The keys that were written after the counts' revision, once a bucket has been passed over.
+    uncounted: Option<BTreeSet<Bytes>>,
 }
 
 impl<'a, V: View> Counter<'a, V> {
@@ -60,7 +64,7 @@ impl<'a, V: View> Counter<'a, V> {
         if last.count.is_none() && !ends_by(last.end.as_ref(), to) {
             return self.scan(&from, to, self.revision);
         }
-        let mut count = self.gains_after(committed, &from, to)?.iter().sum();
+        let mut count = self.gains_after(committed, &from, to)?.iter().map(|it| it.1).sum();
         let mut next = Some(from);
         while let Some(from) = next.filter(|from| to.is_none_or(|to| **from < *to)) {
             let Stretch { end, count: known, .. } = self.stretch(counts, (&from, to), |_| true)?;
@@ -90,7 +94,7 @@ impl<'a, V: View> Counter<'a, V> {
             }
             if !std::mem::replace(&mut is_corrected, true) {
                 let gains = self.gains_after(committed, from, to)?;
-                wanted = wanted.saturating_add(gains.iter().filter(|&&it| it < 0).count() as i64);
+                wanted = wanted.saturating_add(gains.iter().filter(|it| it.1 < 0).count() as i64);
             }
             wanted -= records;
             if wanted <= 0 {
@@ -102,7 +106,7 @@ impl<'a, V: View> Counter<'a, V> {
     }
 
     pub fn rows(&'a self, from: Bytes, to: Option<&'a [u8]>) -> Rows<'a, V> {
-        Rows { counter: self, to, scan: None, rest: Some(from) }
+        Rows { counter: self, to, scan: None, rest: Some(from), uncounted: None }
     }
 
     /// A transaction is ahead of them by what is not yet committed.
@@ -115,13 +119,13 @@ impl<'a, V: View> Counter<'a, V> {
         Ok(has_later_versions.then_some(Usable { counts, erasures, revision: committed }))
     }
 
-    /// Of each version in the range that is newer than `committed`.
+    /// Of each version in the range that is newer than `committed`, with its key.
     fn gains_after(
         &self,
         committed: i64,
         from: &[u8],
         to: Option<&[u8]>,
-    ) -> Result<Vec<i64>, Error> {
+    ) -> Result<Vec<(Bytes, i64)>, Error> {
         let mut gains = Vec::new();
         if committed < self.revision {
             for found in Version::scan(self.view, Stamp { revision: committed + 1, change: 0 }) {
@@ -130,7 +134,7 @@ impl<'a, V: View> Counter<'a, V> {
                     break;
                 }
                 if *version.key >= *from && to.is_none_or(|to| *version.key < *to) {
-                    gains.push(version.gain());
+                    gains.push((version.key.clone(), version.gain()));
                 }
             }
         }
@@ -140,16 +144,32 @@ impl<'a, V: View> Counter<'a, V> {
     /// The next keys from `from` on that may have records, with an end if that is before `to`.
     fn occupied(
         &self,
+        from: Bytes,
+        to: Option<&[u8]>,
+        uncounted: &mut Option<BTreeSet<Bytes>>,
+    ) -> Result<Option<(Bytes, Option<Bytes>)>, Error> {
+        let Some(counts) = &self.counts()? else { return Ok(Some((from, None))) };
+        let counted = self.counted_as_occupied(counts, from.clone(), to)?;
+        let is_passed_over = |key: &Bytes| counted.as_ref().is_none_or(|(start, _)| key < start);
+        if uncounted.is_none() && is_passed_over(&from) {
+            let gains = self.gains_after(counts.revision, &from, to)?;
+            *uncounted = Some(gains.into_iter().map(|(key, _)| key).collect());
+        }
+        let next = uncounted.as_ref().and_then(|keys| keys.range(from..).next());
+        let next = next.filter(|key| is_passed_over(key));
+        Ok(next.map(|key| (key.clone(), Some(successor(key)))).or(counted))
+    }
+
+    fn counted_as_occupied(
+        &self,
+        counts: &Usable,
         mut from: Bytes,
         to: Option<&[u8]>,
     ) -> Result<Option<(Bytes, Option<Bytes>)>, Error> {
-        let Some(counts) = &self.counts()?.filter(|it| it.revision == self.revision) else {
-            return Ok(Some((from, None)));
-        };
         while to.is_none_or(|to| *from < *to) {
             match self.stretch(counts, (&from, to), |count| count == 0)? {
                 Stretch { count: None, .. } => {
-                    let end = counts.read(|it| it.scan_end((&from, to), self.revision));
+                    let end = counts.read(|it| it.scan_end((&from, to), counts.revision));
                     return Ok(Some((from, end)));
                 }
                 Stretch { end: None, .. } => break,
@@ -186,7 +206,10 @@ impl<V: View> Rows<'_, V> {
             if let Some(found) = self.scan.as_mut().and_then(Iterator::next) {
                 return found.map(Some);
             }
-            let rest = self.rest.take().map(|from| self.counter.occupied(from, self.to));
+            let rest = self
+                .rest
+                .take()
+                .map(|from| self.counter.occupied(from, self.to, &mut self.uncounted));
             let Some((from, end)) = rest.transpose()?.flatten() else { return Ok(None) };
             self.scan = Some(Box::new(Latest::between(
                 self.counter.view,

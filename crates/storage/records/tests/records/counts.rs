@@ -420,3 +420,19 @@ fn the_sweep_jumps_over_an_import_to_free_what_was_deleted() {
     rig.commit();
     assert_eq!(rig.rows() as i64, 2 + 2 * (LOADED - 100), "with the counters and the clock");
 }
+
+/// As a lock does, after many sessions have had it.
+#[test]
+fn a_transaction_that_puts_first_passes_over_deleted_keys() {
+    let mut rig = loaded(options(256), |n| n);
+    rig.write_all([delete("\0", "\0")]);
+    rig.is_first_try = true;
+    rig.execute(vec![put("00700a", "").encode()]);
+    let lock = txn([put("09000a", ""), Request::Range(everything())]);
+    let outcome =
+        rig.execute(vec![lock.encode()]).pop().expect("it took more than a first try's work");
+    let found =
+        etcd_proto::TxnResponse::decode(outcome.unwrap()).unwrap().responses.remove(1).response;
+    let Some(etcd_proto::response_op::Response::ResponseRange(found)) = found else { panic!() };
+    assert_eq!(Vec::from_iter(found.kvs.into_iter().map(|it| it.key)), ["00700a", "09000a"]);
+}

@@ -3,13 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
+use etcd_proto::kv_client::KvClient;
 use etcd_proto::lease_client::LeaseClient;
-use etcd_proto::{LeaseGrantRequest, LeaseLeasesRequest, LeaseTimeToLiveRequest};
+use etcd_proto::{LeaseGrantRequest, LeaseLeasesRequest, LeaseTimeToLiveRequest, RangeRequest};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use records::Rejection;
 use tonic::Code;
+use tonic::transport::Channel;
 
 use crate::Source;
+use crate::source::ZERO;
 
 const CALLS_AT_ONCE: usize = 256;
 
@@ -19,7 +22,10 @@ pub type Leases = BTreeMap<i64, i64>;
 impl Source {
     /// A blindlog of 0.1.0 has none.
     pub async fn leases(&self) -> Result<Leases> {
-        let list = |channel| async move {
+        let list = |channel: Channel| async move {
+            // etcd lists what this member has applied. A linearizable read waits until it is current.
+            let read = RangeRequest { key: ZERO, count_only: true, ..Default::default() };
+            KvClient::new(channel.clone()).range(self.request(read)).await?;
             let mut client = LeaseClient::new(channel).max_decoding_message_size(usize::MAX);
             match client.lease_leases(self.request(LeaseLeasesRequest {})).await {
                 Err(status) if status.code() == Code::Unimplemented => Ok(Vec::new()),

@@ -74,11 +74,7 @@ func TestALeaseEndsEverywhereAndInTheTrailThoughItsRevokeIsGivenUp(t *testing.T)
 }
 
 func TestALeaseThatIsDeniedCostsNoOtherItsRenewal(t *testing.T) {
-	c := cluster.ForTest(t, cluster.Options{})
-	all := []string{""}
-	admit(t, c, table{"name": "client", "read": all, "write": all, "admin": true}, table{"name": "ward", "read": all, "write": all})
-	admin, ward := connect(t, c), enrol(t, c, "ward")
-	await(t, ward, v3.OpGet("ward/"), nil)
+	admin, ward := adminAndWard(t)
 	grantAll(t, admin, 1)
 	grantAll(t, ward, 2)
 	renewals, err := pb.NewLeaseClient(ward.ActiveConnection()).LeaseKeepAlive(bounded(t))
@@ -93,5 +89,56 @@ func TestALeaseThatIsDeniedCostsNoOtherItsRenewal(t *testing.T) {
 				t.Fatalf("lease %d got %v", id, renewal)
 			}
 		}
+	}
+}
+
+func TestRevokingALeaseTakesTheRightToItsKeys(t *testing.T) {
+	admin, ward := adminAndWard(t)
+	grantAll(t, ward, 1)
+	await(t, ward, v3.OpPut("ward/on-call", "", v3.WithLease(1)), nil)
+	await(t, admin, v3.OpPut("patient/7", "", v3.WithLease(1)), nil)
+	if _, err := ward.Revoke(bounded(t), 1); !denied(err) {
+		t.Fatalf("a revoke that would delete another's key got %v", err)
+	}
+	await(t, admin, v3.OpPut("patient/7", ""), nil)
+	_, err := ward.Revoke(bounded(t), 1)
+	must(t, err)
+}
+
+func adminAndWard(t *testing.T) (admin, ward *v3.Client) {
+	c := cluster.ForTest(t, cluster.Options{Shards: 2})
+	all, own := []string{""}, []string{"ward/"}
+	admit(t, c, table{"name": "client", "read": all, "write": all, "admin": true}, table{"name": "ward", "read": own, "write": own})
+	admin, ward = connect(t, c), enrol(t, c, "ward")
+	await(t, ward, v3.OpGet("ward/"), nil)
+	return admin, ward
+}
+
+func TestLeasesEndWhileTheirShardsLeaderIsDrained(t *testing.T) {
+	c := cluster.ForTest(t, cluster.Options{Shards: 2, SpareKeeper: true})
+	newcomer := c.Keepers()[3:]
+	client := connect(t, c, c.Keepers()[:3]...)
+	putAll := func(name, value string, lease v3.LeaseID) {
+		for patient := range 24 {
+			await(t, client, v3.OpPut(fmt.Sprintf("patient-%d/%s", patient, name), value, v3.WithLease(lease)), nil)
+		}
+	}
+	putAll("scan", strings.Repeat("x", 1<<20), 0)
+	c.Throttle(c.Outside(newcomer), newcomer, 10_000)
+	shards, err := c.Shards()
+	must(t, err)
+	must(t, c.BeginOperating("rebalance", "--drain", shards[1].Leader))
+	for ctx := bounded(t); err != nil || shards[1].Moving == nil; shards, err = c.Shards() {
+		must(t, ctx.Err())
+	}
+	lease, err := client.Grant(bounded(t), 5)
+	must(t, err)
+	holding, die := context.WithCancel(t.Context())
+	_, err = client.KeepAlive(holding, lease.ID)
+	must(t, err)
+	putAll("lock", "", lease.ID)
+	die()
+	for patient := range 24 {
+		awaitCount(t, client, fmt.Sprintf("patient-%d/lock", patient), 0)
 	}
 }

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
+use etcd_proto::{DeleteRangeRequest, LeaseLeasesResponse, LeaseStatus, ResponseHeader};
 use etcd_proto::{LeaseGrantRequest, LeaseGrantResponse, LeaseRevokeRequest, LeaseRevokeResponse};
-use etcd_proto::{LeaseLeasesResponse, LeaseStatus, ResponseHeader};
 use etcd_proto::{LeaseTimeToLiveRequest, LeaseTimeToLiveResponse, RangeRequest};
 use keeper_server::Command;
 use paxos::ShardId;
@@ -98,7 +98,10 @@ impl Connection {
         request_id: Option<RequestId>,
         revoker: Bytes,
     ) -> Result<Answer, Status> {
-        let revoke = |by| Call::Revoke { id, by, revoker: revoker.clone() };
+        // No lease is the nameless client's. So the home denies it, and keeps that under the request id.
+        let nobody = (!self.may_delete_keys_of(id).await?).then(|| Actor::Client(String::new()));
+        let revoke =
+            |by| Call::Revoke { id, by: nobody.clone().unwrap_or(by), revoker: revoker.clone() };
         let reply = self.at_home(Need::Lease, request_id, revoke).await?;
         for _ in 0..ENDING_TRIES {
             match steps::finish_revoke(&self.courier(), &reply, &revoker).await {
@@ -115,6 +118,38 @@ impl Connection {
         Err(errors::unknown_outcome())
     }
 
+    async fn may_delete_keys_of(&self, id: i64) -> Result<bool, Status> {
+        let allows = |need: Need| !self.api.gate.denies(&self.caller, need);
+        let may_delete = |key: &Bytes, end: &'static str| {
+            let delete =
+                DeleteRangeRequest { key: key.clone(), range_end: end.into(), prev_kv: false };
+            allows(Need::Request(&Request::DeleteRange(delete)))
+        };
+        self.api.gate.check(&self.caller, Need::Lease).await?;
+        if allows(Need::Administration) || may_delete(&"\0".into(), "\0") {
+            return Ok(true);
+        }
+        Ok(self.inspect(id, true, |key| !may_delete(key, "")).await?.keys.is_empty())
+    }
+
+    /// The home's reply, with the wanted keys of every shard.
+    async fn inspect(
+        &self,
+        id: i64,
+        with_keys: bool,
+        is_wanted: impl Fn(&Bytes) -> bool,
+    ) -> Result<Reply, Status> {
+        let (inspect, courier) = (Call::Inspect { id, with_keys }, self.courier());
+        let mut reply = self.at_home(Need::Admission, None, |_| inspect.clone()).await?;
+        let listed = reply.leases.first().filter(|_| with_keys);
+        reply.keys.retain(|key| listed.is_some() && is_wanted(key));
+        for shard in listed.map_or(Vec::new(), |it| steps::with_copies(&courier, &it.copies)) {
+            let copy = courier.call_once(shard, None, inspect.clone()).await?;
+            reply.add_keys_of(copy.map_err(errors::rejected)?, &is_wanted);
+        }
+        Ok(reply)
+    }
+
     pub fn courier(&self) -> Courier<'_> {
         Courier { api: &self.api, client: self.quota.client }
     }
@@ -129,20 +164,13 @@ impl Connection {
             true => Some(quota.write_responses.take(WRITE_RESPONSE_BYTES_MAX).await?),
             false => None,
         };
-        let inspect = Call::Inspect { id, with_keys };
-        let mut reply = self.at_home(Need::Admission, None, |_| inspect.clone()).await?;
-        let (lease, courier) = (reply.leases.pop(), self.courier());
-        let listed = lease.as_ref().filter(|_| with_keys);
-        for shard in listed.map_or(Vec::new(), |it| steps::with_copies(&courier, &it.copies)) {
-            let copy = courier.call_once(shard, None, inspect.clone()).await?;
-            reply.add_keys_of(copy.map_err(errors::rejected)?);
-        }
-        reply.keys.retain(|key| {
+        let may_read = |key: &Bytes| {
             let read = Request::Range(RangeRequest { key: key.clone(), ..Default::default() });
-            lease.is_some() && !api.gate.denies(caller, Need::Request(&read))
-        });
+            !api.gate.denies(caller, Need::Request(&read))
+        };
+        let reply = self.inspect(id, with_keys, may_read).await?;
         audit_keys(Action::Read, &reply.keys, |it| self.audit("LeaseTimeToLive", user, it));
-        let (ttl, granted_ttl) = lease.map_or((-1, 0), |it| (it.left(), it.ttl));
+        let (ttl, granted_ttl) = reply.leases.first().map_or((-1, 0), |it| (it.left(), it.ttl));
         let (header, keys) = (header(&reply), reply.keys);
         Ok(Answer {
             room,

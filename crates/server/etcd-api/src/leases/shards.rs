@@ -105,8 +105,9 @@ impl Api {
             async |task: Task| (task.id, steps::settle(courier, shard, &task).await.is_ok());
         let (mut running, mut ids, mut from) = (FuturesUnordered::new(), HashSet::new(), 0);
         loop {
-            let leader =
-                self.host.keeper(shard).filter(|it| it.status().state == keeper::State::Leader);
+            // A keeper that is being drained leads until its successor is current.
+            let keeper = self.host.shards().remove(&shard);
+            let leader = keeper.filter(|it| it.status().state == keeper::State::Leader);
             if running.len() < WAITING_TASKS_MAX {
                 let mut tasks = stored_tasks(leader, from).await.unwrap_or_default().into_iter();
                 let new = tasks.by_ref().take(TASKS_AT_ONCE).filter(|it| ids.insert(it.id));

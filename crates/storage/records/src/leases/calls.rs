@@ -127,9 +127,9 @@ impl Reply {
     }
 
     /// Takes in a copy's reply to [`Call::Inspect`], unless that is left of an earlier lease.
-    pub fn add_keys_of(&mut self, copy: Self) {
+    pub fn add_keys_of(&mut self, copy: Self, is_wanted: impl Fn(&Bytes) -> bool) {
         if !super::differ(self.grant, copy.grant) {
-            self.keys.extend(copy.keys);
+            self.keys.extend(copy.keys.into_iter().filter(is_wanted));
         }
     }
 

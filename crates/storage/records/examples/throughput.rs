@@ -145,6 +145,7 @@ impl Leader<'_> {
                 low_on_space: false,
                 drops_history: false,
                 standby_low_on_space: false,
+                holds_clients: false,
                 room: Default::default(),
             };
             let first = self.reader.applied() + self.in_flight.iter().flatten().count() as u64;

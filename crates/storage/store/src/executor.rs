@@ -85,6 +85,8 @@ pub struct Work {
     /// The log can do without a standby, so one that is nearly full gets cleaning, but stops no
     /// write and costs no history. So does a disk that a pass has made low.
     pub standby_low_on_space: bool,
+    /// Whether commands are kept from this run, since they wait for cleaning.
+    pub holds_clients: bool,
     /// On the disks that the log depends on. If there is none, `chunk` must be None.
     pub room: Room,
 }
@@ -239,7 +241,10 @@ impl Executor {
         assert!(work.ids.is_empty() || work.ids.len() == work.commands.len());
         let leftovers = self.tx.refresh((work.committed, rows), work.now, work.low_on_space);
         self.tx.since_last_run = work.since_last_run;
-        self.tx.tenure.get_or_insert_with(crate::Tenure::begin).begin_run(work.since_last_run);
+        self.tx
+            .tenure
+            .get_or_insert_with(crate::Tenure::begin)
+            .begin_run(work.since_last_run, work.holds_clients);
         self.tx.drops_history = work.drops_history;
         self.passed_over.clear();
         self.lacking.clear();

@@ -12,15 +12,25 @@ pub struct Tenure {
     pub number: u64,
     /// How long it has taken writes, by the monotonic clock and without outages.
     pub served: Duration,
+    /// The part of that in which commands did not wait for cleaning.
+    pub admitted: Duration,
 }
 
 impl Tenure {
     pub(crate) fn begin() -> Self {
         static BEGUN: AtomicU64 = AtomicU64::new(0);
-        Self { number: BEGUN.fetch_add(1, Relaxed), served: Duration::ZERO }
+        Self {
+            number: BEGUN.fetch_add(1, Relaxed),
+            served: Duration::ZERO,
+            admitted: Duration::ZERO,
+        }
     }
 
-    pub(crate) fn begin_run(&mut self, since_last_run: Option<Duration>) {
-        self.served += since_last_run.unwrap_or_default().min(GAP_MAX);
+    pub(crate) fn begin_run(&mut self, since_last_run: Option<Duration>, holds_clients: bool) {
+        let step = since_last_run.unwrap_or_default().min(GAP_MAX);
+        self.served += step;
+        if !holds_clients {
+            self.admitted += step;
+        }
     }
 }

@@ -265,6 +265,7 @@ impl Store {
             low_on_space: false,
             drops_history: false,
             standby_low_on_space: false,
+            holds_clients: false,
             room: Default::default(),
         };
         let mut replies = Vec::new();

@@ -349,7 +349,8 @@ impl Proposer {
         self.gc_scanner.stop_at(if can_wait { end } else { Slot::LIMIT });
         let has_chunk = room.bytes > 0 && !self.runs.has_chunk() && self.gc_scanner.has_chunk();
         let turn = self.throttle.next_turn(self.writes_queued(cx));
-        let admissible = if self.standing.clients_must_wait(cx.log.tail_bytes()) && room.bytes > 0 {
+        let holds_clients = self.standing.clients_must_wait(cx.log.tail_bytes()) && room.bytes > 0;
+        let admissible = if holds_clients {
             0
         } else {
             let commands_max = slots_free.saturating_mul(tuning.batch_commands_max);
@@ -410,6 +411,7 @@ impl Proposer {
                 .map(|(at, before)| before.saturating_add(cx.now - at)),
             low_on_space: shortage.stops_puts,
             drops_history: shortage.costs_history,
+            holds_clients,
             standby_low_on_space: shortage.is_low || cx.peers.any_is_low_on_space(cx.now),
             room,
         };

@@ -44,12 +44,12 @@ impl LeaseClock {
                 guard.insert(Running {
                     tenure,
                     reading,
-                    paused_for: PAUSE.saturating_sub(tenure.served),
+                    paused_for: PAUSE.saturating_sub(tenure.admitted),
                     looks_at_ms: 0,
                 })
             }
         };
-        let step = (tenure.served - clock.tenure.served).min(STEP_MAX);
+        let step = (tenure.admitted - clock.tenure.admitted).min(STEP_MAX);
         clock.reading += step.saturating_sub(clock.paused_for);
         (clock.tenure, clock.paused_for) = (tenure, clock.paused_for.saturating_sub(step));
         Ok(clock.reading.as_millis() as u64)

@@ -197,6 +197,18 @@ fn a_keeper_that_leads_again_goes_on_from_the_log_and_not_from_its_memory() {
 }
 
 #[test]
+fn no_lease_ages_while_renewals_wait_for_cleaning() {
+    let mut rig = Rig::new(FOREVER);
+    rig.call(grant(1, 3)).unwrap();
+    rig.write(leased("a", 1)).unwrap();
+    for holds_clients in [true, false] {
+        rig.holds_clients = holds_clients;
+        rig.idle_for(10 * SECOND);
+        assert_eq!(rig.has("a"), holds_clients);
+    }
+}
+
+#[test]
 fn only_its_owner_or_an_administrator_renews_or_revokes_it() {
     let mut rig = Rig::new(FOREVER);
     rig.call(grant(1, 60)).unwrap();

@@ -25,6 +25,7 @@ pub struct Rig {
     pub now: SystemTime,
     pub since_last_run: Option<Duration>,
     pub low_on_space: bool,
+    pub holds_clients: bool,
     pub room: paxos::Room,
     /// Whether commands get only the work of a first try. One that needs more has no outcome.
     pub is_first_try: bool,
@@ -73,6 +74,7 @@ impl Rig {
             now: SystemTime::UNIX_EPOCH + Duration::from_secs(1_800_000_000),
             since_last_run: None,
             low_on_space: false,
+            holds_clients: false,
             room: Default::default(),
             is_first_try: false,
             gc_scanner: Scanner::new(&executor),
@@ -125,6 +127,7 @@ impl Rig {
             low_on_space: self.low_on_space,
             drops_history: self.low_on_space,
             standby_low_on_space: false,
+            holds_clients: self.holds_clients,
             room: self.room,
         };
         let mut replies = Vec::new();

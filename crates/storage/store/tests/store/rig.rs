@@ -175,6 +175,7 @@ impl Rig {
             low_on_space: self.low_on_space,
             drops_history: self.low_on_space,
             standby_low_on_space: false,
+            holds_clients: false,
             room: Default::default(),
         }
     }

@@ -154,6 +154,7 @@ impl<'a> NewStore<'a> {
                 low_on_space: false,
                 drops_history: false,
                 standby_low_on_space: false,
+                holds_clients: false,
                 room: Default::default(),
             })?;
             if executed.is_empty() {

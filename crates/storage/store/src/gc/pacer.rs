@@ -293,7 +293,7 @@ mod tests {
     /// DK2.
     #[test]
     fn a_low_disk_has_a_log_cleaned_that_is_smaller_than_a_segment() {
-        let totals = Totals { log_bytes: 10 << 20, ..Totals::default() };
+        let totals = Totals { log_bytes: 1 << 20, ..Totals::default() };
         let options = Options::new(Default::default(), Default::default(), &Default::default());
         let mut pacer = Pacer::new(options, totals);
         pacer.squeeze(Run { is_tight: true, ..run(totals, totals) }, totals, Slot(100));

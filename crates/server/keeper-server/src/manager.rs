@@ -33,6 +33,8 @@ pub(crate) struct ShardManager {
     factory: Arc<ShardFactory>,
     shard: ShardId,
     running: Option<Running>,
+    /// Kept until it is erased. A client's read may hold its lock long after the keeper has ended.
+    folder: Option<store::Folder>,
     /// The opening that last displaced the keeper, or that an acceptor has shown since. It may never
     /// be established.
     shown: Option<Signed<Opening>>,
@@ -61,7 +63,8 @@ impl ShardFactory {
 impl ShardManager {
     /// Returns once the shard is open, if this node is a member.
     pub async fn start(factory: Arc<ShardFactory>, shard: ShardId) -> Result<Self> {
-        let mut manager = Self { factory, shard, running: None, shown: None, is_erased: false };
+        let mut manager =
+            Self { factory, shard, running: None, folder: None, shown: None, is_erased: false };
         manager.settle().await?;
         Ok(manager)
     }
@@ -103,16 +106,23 @@ impl ShardManager {
         let (folder, bootstrap) = (view.file().shard_dir(name, shard), self.bootstrap(&view));
         if let Some(place) = bootstrap.membership().place_of(name) {
             let settings = self.settings(&view, bootstrap, place);
-            let running = Running::start(settings, host.identity(), listener).await?;
+            let running =
+                Running::start(settings, self.folder.take(), host.identity(), listener).await?;
             host.set_keeper(shard, Some(running.handle.clone()));
+            self.folder = Some(running.folder.clone());
             (self.running, self.is_erased) = (Some(running), false);
         } else if !self.is_erased
             && view.directory().membership(shard).is_some_and(|it| it.place_of(name).is_none())
             // Otherwise the directory may merely be from before this keeper joined.
             && !view.latest().shard(shard).keepers.contains(name)
         {
+            let held = self.folder.take();
+            let close_and_erase = move || {
+                drop(held);
+                erase(&folder)
+            };
             // A folder that is left behind holds up `blindlog erase`, and the next start tries again.
-            if let Err(error) = tokio::task::spawn_blocking(move || erase(&folder)).await? {
+            if let Err(error) = tokio::task::spawn_blocking(close_and_erase).await? {
                 tracing::warn!("cannot erase a shard that has moved away: {error}");
             }
             self.is_erased = true;

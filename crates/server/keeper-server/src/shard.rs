@@ -30,13 +30,16 @@ const SPACE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Running {
     pub handle: Handle,
+    pub folder: Folder,
     shard: ShardId,
     ended: oneshot::Receiver<Result<Signed<Opening>>>,
 }
 
 impl Running {
+    /// `held` is the folder, if an earlier keeper of this shard has locked it.
     pub async fn start(
         settings: Settings,
+        held: Option<Folder>,
         identity: &Identity,
         listener: &net::Listener,
     ) -> Result<Self> {
@@ -46,7 +49,8 @@ impl Running {
         let options = settings.store.clone();
         let (folder, store) = tokio::task::spawn_blocking(move || {
             let open = || {
-                let folder = Folder::lock(&path, options.clone())?;
+                let folder =
+                    held.clone().map_or_else(|| Folder::lock(&path, options.clone()), Ok)?;
                 Ok((open(&folder)?, folder))
             };
             let (store, folder) =
@@ -62,15 +66,15 @@ impl Running {
         let workers = Workers::start(shard.0, mailbox.clone())?;
         let ways = Ways { identity: identity.clone(), mailbox, requests, status, applied };
         let outlets = (identity.clone(), publish, apply);
-        let driver = Driver::new(settings, folder, store, links, workers, outlets);
+        let driver = Driver::new(settings, folder.clone(), store, links, workers, outlets);
         let ((end, ended), span) = (oneshot::channel(), tracing::Span::current());
         std::thread::Builder::new().name("keeper".into()).spawn(move || {
             _ = end.send(span.in_scope(|| driver.run(&mut inbox)).context(failure));
         })?;
-        Ok(Self { handle: Handle(ways.into()), shard, ended })
+        Ok(Self { handle: Handle(ways.into()), folder, shard, ended })
     }
 
-    /// Returns an opening that does not give this keeper its place, once the folder is closed.
+    /// Returns an opening that does not give this keeper its place, once its jobs have ended.
     pub async fn until_displaced(
         self,
         site_keys: watch::Receiver<Held>,

@@ -3,12 +3,13 @@
 mod rig;
 
 use std::path::Path;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use config::Cluster;
 use keeper_server::{Outdated, admin};
 use membership::Refusal;
-use paxos::ShardId;
+use paxos::{ShardId, Signer};
 use rig::{Node, PATIENCE, Rig, eventually};
 use store::{StateMachine, Transaction, View};
 
@@ -84,6 +85,39 @@ fn a_keeper_joins_without_new_acceptors_and_the_one_that_leaves_erases_the_shard
     assert_eq!([leaver.add(0, "b"), rig.node("keeper-a3").add(1, "c")], [2, 1]);
     rig.lose(&["keeper-a1", "keeper-a2", "keeper-b1"]);
     assert_eq!(rig.node("keeper-a3").add(0, "d"), 3);
+}
+
+/// TA4.
+#[test]
+fn a_keeper_takes_another_place_while_a_client_still_reads_from_its_store() {
+    let (rig, name, shard) = (start(1), "keeper-b1", ShardId(0));
+    let (node, host) = (rig.node(name), rig.node(name).host());
+    node.add(0, "a");
+    let mut reader = None;
+    eventually(|| {
+        reader = node.runtime.block_on(host.keeper(shard).unwrap().look());
+        reader.is_some() && host.identity().view().directory().opening(shard).is_some()
+    });
+
+    // As after a move away and back that the keeper has slept through.
+    let mut opening =
+        host.identity().view().directory().opening(shard).unwrap().unverified().clone();
+    let (place, spare) =
+        (opening.membership.place_of(name).unwrap(), opening.membership.keepers.len() - 1);
+    opening.membership.keepers.swap(place.0.into(), spare);
+    opening.membership.version += 4;
+    opening.ballot.number += 1000;
+    let key = keeper_server::signing_key::load(&rig.file).unwrap();
+    let moved = opening.membership.clone();
+    host.identity().learn(&Signer::new(shard, Arc::new(key)).sign(opening).into());
+
+    let stopping = host.clone();
+    let stopped = node.runtime.spawn(async move { stopping.stopped().await });
+    eventually(|| {
+        assert!(!stopped.is_finished(), "the keeper has stopped");
+        let Some(keeper) = host.keeper(shard) else { return false };
+        keeper.status().membership == moved && reader.as_ref().unwrap().fault().is_some()
+    });
 }
 
 #[test]

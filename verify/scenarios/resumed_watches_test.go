@@ -8,11 +8,12 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
 
 	"blindlog/verify/cluster"
 )
 
-// Most of these are created before their shard has been asked about them.
+// For Node, most of these are created before their shard has been asked about them.
 func TestManyWatchesThatAreResumedInTurnEachGetTheirOwnAnswer(t *testing.T) {
 	t.Parallel()
 	c := cluster.ForTest(t, cluster.Options{})
@@ -25,9 +26,14 @@ func TestManyWatchesThatAreResumedInTurnEachGetTheirOwnAnswer(t *testing.T) {
 	}
 	_, err := client.Compact(patiently(t), revisions[1])
 	must(t, err)
-	call, err := pb.NewWatchClient(client.ActiveConnection()).Watch(patiently(t))
+	identity, err := c.TLS("client")
 	must(t, err)
+	for _, agent := range []string{"etcdctl", nodeAgent} {
+		resumeInTurn(t, callAs(t, agent, identity, c.Keepers()[1]), revisions)
+	}
+}
 
+func resumeInTurn(t *testing.T, call pb.Watch_WatchClient, revisions []int64) {
 	owed := map[int64][]int64{} // by watch, the revisions that it has yet to be told
 	receive := func() *pb.WatchResponse {
 		told, err := call.Recv()
@@ -81,6 +87,23 @@ func TestJSONThatIsSentToAStreamingMethodGetsAnHTTPError(t *testing.T) {
 			if response.StatusCode < 400 || !strings.Contains(string(text), "not gRPC") {
 				t.Errorf("%q to %s got %s: %s", body, method, response.Status, text)
 			}
+		}
+	}
+}
+
+// K114
+func TestCreatedIsNeverBelowAnAcknowledgedWrite(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	client := connect(t, c, c.Keepers()[1])
+	call, err := pb.NewWatchClient(client.ActiveConnection()).Watch(patiently(t), grpc.WaitForReady(true))
+	must(t, err)
+	for range 40 {
+		put, err := client.Put(patiently(t), "k", "")
+		must(t, err)
+		created, err := createWatch(call, &pb.WatchCreateRequest{Key: []byte("quiet"), StartRevision: 1})
+		if must(t, err); created.Header.Revision < put.Header.Revision {
+			t.Fatalf("after a put at %d, a watch was created at %d", put.Header.Revision, created.Header.Revision)
 		}
 	}
 }

@@ -3,11 +3,13 @@
 package scenarios
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"regexp"
 	"slices"
@@ -415,4 +417,36 @@ func TestAWatchFromNowIsResumedAtACompactedDelete(t *testing.T) {
 		}
 	}
 	t.Error("the watch ended without its event")
+}
+
+// K113. gRPC's own library would add its name to the user agent.
+func TestAWatchOfAnUnknownLibraryIsAnsweredCautiously(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	put, err := connect(t, c, c.Keepers()[0]).Put(patiently(t), "k", "")
+	must(t, err)
+	identity, err := c.TLS("client")
+	must(t, err)
+	client := http.Client{Transport: &http.Transport{TLSClientConfig: identity, ForceAttemptHTTP2: true}}
+	defer client.CloseIdleConnections()
+	var requests []byte
+	for _, watch := range []*pb.WatchCreateRequest{{Key: []byte("quiet"), StartRevision: put.Header.Revision}, {Key: []byte("z"), RangeEnd: []byte("a")}} {
+		message, err := (&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: watch}}).Marshal()
+		must(t, err)
+		requests = slices.Concat(requests, []byte{0, 0, 0, 0, byte(len(message))}, message)
+	}
+	request, err := http.NewRequestWithContext(patiently(t), "POST", "https://"+c.Keepers()[0].Client+"/etcdserverpb.Watch/Watch", bytes.NewReader(requests))
+	must(t, err)
+	request.Header = http.Header{"Content-Type": {"application/grpc"}, "Te": {"trailers"}, "User-Agent": {"a-proxy/1.0"}}
+	response, err := client.Do(request)
+	must(t, err)
+	defer response.Body.Close()
+	told, err := io.ReadAll(response.Body)
+	if err != nil || !strings.Contains(response.Trailer.Get("Grpc-Message"), "empty") || !bytes.Contains(told, []byte("range is empty")) {
+		t.Errorf("a refusal was not both sent and made the call's error: %q, %v, %v", told, response.Trailer, err)
+	}
+	var created pb.WatchResponse
+	if must(t, created.Unmarshal(told[5:5+told[4]])); created.Header.Revision+1 != put.Header.Revision {
+		t.Errorf("a watch from %d could be resumed after %d", put.Header.Revision, created.Header.Revision)
+	}
 }

@@ -23,7 +23,10 @@ pub enum Library {
     Python,
     Java,
     Node,
-    Other,
+    /// Known to need no more than etcd's answers.
+    Sound,
+    /// It may be any of them, behind a proxy that has replaced the user agent.
+    Unknown,
 }
 
 impl Library {
@@ -33,33 +36,33 @@ impl Library {
             agent if agent.contains("grpc-python") => Self::Python,
             agent if agent.contains("grpc-java") => Self::Java,
             agent if agent.contains("grpc-node") => Self::Node,
-            _ => Self::Other,
+            agent if agent.contains("grpc-go") || agent.contains("tonic") => Self::Sound,
+            // The gateway, or a program that speaks HTTP/2 by itself.
+            "" => Self::Sound,
+            _ => Self::Unknown,
         }
     }
 
     /// An error if the call must end instead. Python's etcd3 ignores a cancellation that has no
     /// `compact_revision`, and would wait on that watch for ever.
     pub fn check_last(self, last: &WatchResponse) -> Result<(), Status> {
-        if self != Self::Python {
-            return Ok(());
-        }
-        match &last.cancel_reason[..] {
-            "" => Ok(()),
-            PERMISSION_DENIED => Err(errors::permission_denied()),
-            SHARD_IS_STUCK => Err(errors::refused(Refusal::NoLeader)),
-            TOO_MANY => Err(errors::busy()),
-            reason => Err(Status::failed_precondition(reason)),
-        }
+        if self == Self::Python { as_error(last) } else { Ok(()) }
     }
 
-    /// An error if the call must end. After a refusal, Node's etcd3 asks for no other watch in that call.
-    /// In a new one it asks for all but the refused one.
-    pub async fn check_after_refusal(self) -> Result<(), Status> {
-        if self != Self::Node {
-            return Ok(());
+    /// An error if the call must end, now that `last` has been sent. After a refusal, Node's etcd3 asks
+    /// for no other watch in that call. In a new one it asks for all but the refused one.
+    pub async fn check_after_last(self, last: &WatchResponse) -> Result<(), Status> {
+        let checked = match self {
+            Self::Node if last.created => Err(Status::unavailable(
+                "blindlog: a watch was refused; ask for the others in a new call",
+            )),
+            Self::Unknown => as_error(last),
+            _ => Ok(()),
+        };
+        if checked.is_err() {
+            sleep(TIME_TO_CATCH_UP).await;
         }
-        sleep(TIME_TO_CATCH_UP).await;
-        Err(Status::unavailable("blindlog: a watch was refused; ask for the others in a new call"))
+        checked
     }
 
     /// How a write's `error` is told. Node's etcd3 sends a write again after UNAVAILABLE, and after
@@ -81,7 +84,7 @@ impl Library {
     /// cancel the old watch would end the new one in silence.
     pub fn first_watch_id(self) -> i64 {
         match self {
-            Self::Python => rand::random_range(0..1 << 52),
+            Self::Python | Self::Unknown => rand::random_range(0..1 << 52),
             _ => 0,
         }
     }
@@ -105,8 +108,39 @@ impl Library {
     pub fn created_at(self, watch: &WatchCreateRequest, present: i64) -> i64 {
         match self {
             Self::Java if watch.start_revision > 0 => present.min(watch.start_revision),
-            Self::Python | Self::Node if watch.start_revision > 0 => watch.start_revision - 1,
-            _ => present,
+            _ if self.is_told_the_present(watch) => present,
+            _ => watch.start_revision - 1,
+        }
+    }
+
+    /// Whether `created` has the present revision, which must then be confirmed.
+    pub fn is_told_the_present(self, watch: &WatchCreateRequest) -> bool {
+        self == Self::Sound || watch.start_revision <= 0
+    }
+}
+
+/// Every library understands a cancellation that it asked for, or that has a `compact_revision`.
+fn as_error(last: &WatchResponse) -> Result<(), Status> {
+    match &last.cancel_reason[..] {
+        reason if reason.is_empty() || last.compact_revision != 0 => Ok(()),
+        PERMISSION_DENIED => Err(errors::permission_denied()),
+        SHARD_IS_STUCK => Err(errors::refused(Refusal::NoLeader)),
+        TOO_MANY => Err(errors::busy()),
+        reason => Err(Status::failed_precondition(reason)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// TB4
+    #[tokio::test(start_paused = true)]
+    async fn a_cancellation_as_compacted_ends_no_call() {
+        let last = WatchResponse { compact_revision: 7, ..crate::watch::cancelled("an erasure") };
+        for library in [Library::Python, Library::Unknown] {
+            assert!(library.check_last(&last).is_ok());
+            assert!(library.check_after_last(&last).await.is_ok());
         }
     }
 }

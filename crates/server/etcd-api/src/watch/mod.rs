@@ -374,7 +374,9 @@ impl Watches {
             Ok(admitted) => admitted,
             Err(reason) => return call.tell_last(ShardId(0), refusal(reason)).await.map(|()| None),
         };
-        let (response, start) = match self.resumption.stand_in(shard, watch.start_revision) {
+        let stand_in = self.resumption.stand_in(shard, watch.start_revision);
+        let (response, start) = match stand_in.filter(|_| !call.library.is_told_the_present(&watch))
+        {
             Some(response) => (response, Start::Unconfirmed),
             None => match self.begin(shard, &watch).await? {
                 Some(begun) => (begun, Start::Begun),
@@ -575,9 +577,8 @@ impl Call {
     /// Tells that a watch has ended or was refused. An error ends the call, in its place or after it.
     async fn tell_last(&self, shard: ShardId, last: WatchResponse) -> Result<(), Status> {
         self.library.check_last(&last)?;
-        let is_refusal = last.created;
-        self.tell(shard, last, None).await;
-        if is_refusal { self.library.check_after_refusal().await } else { Ok(()) }
+        self.tell(shard, last.clone(), None).await;
+        self.library.check_after_last(&last).await
     }
 
     /// The rights are checked last, since a client may keep us waiting as long as it likes.

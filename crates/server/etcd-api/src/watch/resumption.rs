@@ -1,9 +1,9 @@
 //! A client that has lost its keeper asks for each watch again only once the last is created. If each
 //! waited for a confirmed read, a thousand would take 23 s across a WAN.
 //!
-//! So during such a [`Resumption`], `created` is sent at once, with a revision that was confirmed
-//! for the same call a moment ago. That tells the client nothing new. The watch then makes its own
-//! read, side by side with the others, before it sends anything else.
+//! So during such a [`Resumption`], `created` is sent at once, to the libraries for which it only
+//! repeats the start revision. The watch then makes its own read, side by side with the others,
+//! before it sends anything else.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -12,8 +12,7 @@ use etcd_proto::{ResponseHeader, WatchResponse};
 use paxos::ShardId;
 use tokio::time::Instant;
 
-/// A call is resuming once it has had so many watches, and none from now on. In any other call,
-/// `created` has the present revision.
+/// A call is resuming once it has had so many watches, and none from now on.
 const CONFIRMED_WATCHES_MIN: usize = 20;
 const REVISION_AGE_MAX: Duration = Duration::from_millis(250);
 

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -84,4 +86,35 @@ func TestARequestThatNamesAShardActsOnlyThere(t *testing.T) {
 	if kept := do(t, client, clientv3.OpGet(key)).Get().Kvs; len(kept) != 1 || kept[0].Version != 1 {
 		t.Fatalf("the record is %v", kept)
 	}
+}
+
+// TB10
+func TestStatusAndAlarmHaveTheRevisionThatCompactGoesBy(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{AsInit: true, Shards: 2, SpareKeeper: true})
+	client, outsider := connect(t, c, c.Keepers()[0]), c.Keepers()[3]
+	text, err := os.ReadFile(c.Config())
+	must(t, err)
+	seat := regexp.MustCompile(`(?s)(.*keepers = \[[^]]*)keeper-a2`)
+	must(t, os.WriteFile(c.Config(), seat.ReplaceAll(text, []byte("${1}"+outsider.Name)), 0o644))
+	must(t, c.Operate("apply", "--yes"))
+	await(t, func(context.Context) error {
+		if shards, err := c.Shards(); err != nil || shards[0].Seats(outsider) || !shards[1].Seats(outsider) || shards[1].Moving != nil {
+			return fmt.Errorf("the shards are %v, %v", shards, err)
+		}
+		return nil
+	})
+	wanted := do(t, client, clientv3.OpPut("unspread", "")).Put().Header
+	asker := connect(t, c, outsider)
+	await(t, func(ctx context.Context) error {
+		status, statusErr := asker.Status(ctx, asker.Endpoints()[0])
+		alarms, alarmErr := asker.AlarmList(ctx)
+		if err := errors.Join(statusErr, alarmErr); err != nil || status.Header.Revision == 0 || alarms.Header.Revision == 0 {
+			return fmt.Errorf("no revision was confirmed: %v", err)
+		}
+		if status.Header.Revision != wanted.Revision || alarms.Header.Revision != wanted.Revision || status.Header.ClusterId != wanted.ClusterId {
+			t.Fatalf("shard 0 is at %v; Status has %v, and Alarm %v", wanted, status.Header, alarms.Header)
+		}
+		return nil
+	})
 }

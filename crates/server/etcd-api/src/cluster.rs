@@ -1,6 +1,7 @@
 //! What etcd's tools ask about a cluster. The keepers are its members, a ballot is its term, and a
 //! slot is its index.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use config::Cluster;
@@ -8,7 +9,8 @@ use etcd_proto::alarm_request::AlarmAction;
 use etcd_proto::{AlarmMember, AlarmRequest, AlarmResponse, AlarmType};
 use etcd_proto::{Member, MemberListResponse, ResponseHeader, StatusResponse};
 use etcd_proto::{MoveLeaderRequest, MoveLeaderResponse, TxnRequest, TxnResponse};
-use keeper::Refusal;
+use futures_util::future::select_ok;
+use keeper::{Refusal, Trouble};
 use paxos::ShardId;
 use records::Request;
 use tonic::Status;
@@ -21,6 +23,8 @@ use crate::{Api, errors, grpc};
 pub const ETCD_RELEASE: &str = "3.7.0";
 /// Status is wanted most when there is no leader, so it does not wait long for one.
 const STATUS_PATIENCE: Duration = Duration::from_secs(1);
+/// Tools pass the revision in these answers to Compact, which concerns this shard.
+const HOME: ShardId = ShardId(0);
 
 impl Api {
     /// All of a response's header but its revision.
@@ -61,21 +65,29 @@ impl Api {
             return Err(errors::unsupported("raising or disarming alarms"));
         }
         let keepers = self.host.shards();
-        let shard = keepers.keys().next().copied().unwrap_or_default();
-        let header = self.confirmed_header(shard, quota).await?;
+        // Any shard shows that this keeper serves, so one that has stopped does not fail `/health`.
+        let confirm = async |shard| {
+            if shard == HOME {
+                return self.confirmed_header(shard, quota).await;
+            }
+            tokio::time::sleep(STATUS_PATIENCE).await;
+            self.confirmed_header(shard, quota).await.map(|_| None)
+        };
+        let shards = BTreeSet::from_iter(keepers.keys().copied().chain([HOME]));
+        let (header, _) = select_ok(shards.into_iter().map(|it| Box::pin(confirm(it)))).await?;
         let alarm = AlarmMember { member_id: self.member_id(), alarm: AlarmType::Nospace.into() };
-        let is_low = keepers.values().any(|keeper| keeper.status().low_on_space);
+        let is_low = (keepers.values().map(keeper_server::Handle::status))
+            .any(|it| it.low_on_space || it.refusing == Some(Trouble::LowOnSpace));
         let alarms = Vec::from_iter(is_low.then_some(alarm));
-        Ok(Answer { shard, ..Answer::of(&AlarmResponse { header, alarms }) })
+        Ok(Answer::of(&AlarmResponse { header, alarms }))
     }
 
-    /// The sizes are of all the shards here, and the rest is of the first. If no revision can be
-    /// confirmed, nor can the caller's rights, and it says only why.
+    /// The sizes are of all the shards here, and the leader and indexes of the first. If no revision
+    /// can be confirmed, nor can the caller's rights, and it says only why.
     pub async fn status(&self, quota: &ConnectionQuota) -> Answer {
         let keepers = self.host.shards();
-        let shard = keepers.keys().next().copied().unwrap_or_default();
         let header =
-            tokio::time::timeout(STATUS_PATIENCE, self.confirmed_header(shard, quota)).await;
+            tokio::time::timeout(STATUS_PATIENCE, self.confirmed_header(HOME, quota)).await;
         let header = header.unwrap_or_else(|_| Err(errors::refused(Refusal::NoLeader)));
         let shown = keepers.values().filter(|_| header.is_ok());
         let all = Vec::from_iter(shown.map(keeper_server::Handle::status));
@@ -94,7 +106,7 @@ impl Api {
             raft_index: status.committed.0,
             raft_applied_index: status.applied.0,
         };
-        Answer { shard, ..Answer::of(&response) }
+        Answer::of(&response)
     }
 
     /// As in etcd, only the leader takes it.

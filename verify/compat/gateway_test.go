@@ -13,6 +13,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -202,5 +203,33 @@ func TestCompressedRequests(t *testing.T) {
 	}
 	if string(response.Events[0].Kv.Value) != value {
 		t.Error("the value came back changed")
+	}
+}
+
+// AP13
+func TestARenewalThatFailsHasItsErrorsStatus(t *testing.T) {
+	c := cluster.ForTest(t, cluster.Options{})
+	_, err := connect(t, c, c.Keepers()[0]).Get(bounded(t), "k")
+	must(t, err)
+	c.Acceptors().Kill()
+	if status, text := gatewayOf(t, c, "client", false).ask(t, "POST /v3/lease/keepalive", `{"ID": 7}`); status != 503 {
+		t.Errorf("with no acceptors, a renewal got %d %s", status, text)
+	}
+}
+
+// RV8
+func TestEveryKeeperListsTheAlarmWhenAcceptorsAreFull(t *testing.T) {
+	c := cluster.ForTest(t, cluster.Options{})
+	c.Acceptors().Kill()
+	must(t, c.Acceptors().Retune(map[string]any{"reserve_bytes": "1PB"}))
+	must(t, c.Acceptors().Start())
+	for _, keeper := range c.Keepers() {
+		for client, ctx := connect(t, c, keeper), bounded(t); ; time.Sleep(50 * time.Millisecond) {
+			if listed, err := client.AlarmList(ctx); err == nil && len(listed.Alarms) > 0 {
+				break
+			} else if ctx.Err() != nil {
+				t.Fatalf("%s lists no alarm", keeper)
+			}
+		}
 	}
 }

@@ -112,6 +112,7 @@ pub struct KeeperQuota {
     long_reads: Pool,
     chunks: Pool,
     json: Pool,
+    small_json: Pool,
     pub cold_threads: Pool,
     pub short_threads: Pool,
     /// For other keepers' long reads, whose responses they have set room aside for.
@@ -150,6 +151,7 @@ pub struct ConnectionQuota {
     /// Of ranges that are streamed, two for each.
     pub chunks: Room,
     pub json: Room,
+    pub small_json: Room,
 }
 
 /// A certificate that is not admitted, such as a revoked one, takes nothing from those of its name that are.
@@ -184,6 +186,7 @@ impl KeeperQuota {
             long_reads: Pool::new(CLIENT_LONG_READ_BYTES),
             chunks: Pool::new(CLIENT_RESPONSE_BYTES),
             json: Pool::new(CLIENT_JSON_BYTES),
+            small_json: Pool::new(CLIENT_SMALL_READ_BYTES),
             cold_threads: Pool::new(CLIENT_COLD_THREADS),
             short_threads: Pool::new(CLIENT_SHORT_THREADS),
             long_threads: Pool::new(CLIENT_LONG_THREADS),
@@ -220,6 +223,7 @@ impl ConnectionQuota {
             long_reads: keeper.long_reads.room_up_to(client, CONNECTION_LONG_READ_BYTES),
             chunks: responses(&keeper.chunks),
             json: keeper.json.room(client),
+            small_json: keeper.small_json.room(client),
         }
     }
 

@@ -15,6 +15,8 @@ use crate::{errors, grpc};
 pub const EMPTY_MESSAGE: Bytes = Bytes::from_static(&[0; 5]);
 /// Objects and their members. One can take 700 bytes once decoded, and an operation has up to ten.
 const ITEMS_MAX: usize = 300_000;
+/// A larger float may have been rounded, and would name another lease than was meant.
+const EXACT_BELOW: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
 
 pub struct Method {
     paths: &'static [&'static str],
@@ -124,14 +126,20 @@ pub fn too_large() -> Status {
     errors::rejected(Rejection::RequestTooLarge)
 }
 
-/// In the JSON of protocol buffers, a field that is null counts as left out.
-fn without_nulls(json: Value) -> Value {
+/// etcd's reader takes more spellings than ours: null for a field that is left out, a whole number with
+/// a point or an exponent, and base64 with line breaks. No request has a fraction, or free text.
+fn plainest(json: Value) -> Value {
     match json {
-        Value::Array(items) => items.into_iter().map(without_nulls).collect(),
+        Value::Array(items) => items.into_iter().map(plainest).collect(),
         Value::Object(fields) => {
             let given = fields.into_iter().filter(|(_, it)| !it.is_null());
-            given.map(|(name, it)| (name, without_nulls(it))).collect()
+            given.map(|(name, it)| (name, plainest(it))).collect()
         }
+        Value::String(text) if text.contains(['\r', '\n']) => text.replace(['\r', '\n'], "").into(),
+        Value::Number(number) => match number.as_f64() {
+            Some(it) if it.fract() == 0.0 && it.abs() < EXACT_BELOW => (it as i64).into(),
+            _ => number.into(),
+        },
         other => other,
     }
 }
@@ -146,7 +154,7 @@ const fn unary<In: Message + DeserializeOwned, Out: Message + Default + Serializ
         is_stream: false,
         encode: |json| {
             let requests = serde_json::Deserializer::from_slice(json).into_iter();
-            requests.map(|it| Ok(In::deserialize(without_nulls(it?))?.encode_to_vec())).collect()
+            requests.map(|it| Ok(In::deserialize(plainest(it?))?.encode_to_vec())).collect()
         },
         decode: |message, json| {
             serde_json::to_writer(json, &grpc::decode::<Out>(message)?)
@@ -160,4 +168,26 @@ const fn streamed<In: Message + DeserializeOwned, Out: Message + Default + Seria
     grpc: &'static str,
 ) -> Method {
     Method { is_stream: true, ..unary::<In, Out>(paths, grpc) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// RV4
+    #[test]
+    fn what_etcd_takes_means_the_same_as_its_plainest_spelling() {
+        let read = |json: &str| Method::at("/v3/kv/range").unwrap().requests(json.as_bytes()).ok();
+        let plain = read(r#"{"key": "YWJjZGVm", "limit": 1000, "revision": 60}"#).unwrap();
+        assert_eq!(
+            read(r#"{"key": "YWJj\r\nZGVm\n", "limit": 1e3, "revision": 60.0}"#),
+            Some(plain)
+        );
+        assert_eq!(
+            read(r#"{"limit": 9007199254740993}"#),
+            read(r#"{"limit": "9007199254740993"}"#)
+        );
+        assert_eq!(read(r#"{"limit": 9007199254740993.0}"#), None);
+        assert_eq!(read(r#"{"limit": 1.5}"#), None);
+    }
 }

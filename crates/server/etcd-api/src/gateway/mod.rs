@@ -138,12 +138,16 @@ impl Gateway {
             }
         };
         let responses =
-            self.call(method.grpc, metadata(headers), requests).await?.and_then(to_json).boxed();
+            self.call(method, metadata(headers), requests).await?.and_then(to_json).fuse().boxed();
         if !method.is_stream {
             let json = only(responses).await?;
             return Ok(whole(StatusCode::OK, "application/json", json));
         }
-        let lines = responses.map(|line| {
+        // As in etcd, a stream that fails before its first line has that error's status.
+        let (first, rest) = responses.into_future().await;
+        let failure = first.as_ref().and_then(|it| it.as_ref().err());
+        let status = failure.map_or(StatusCode::OK, |it| http_status(it.code()));
+        let lines = stream::iter(first).chain(rest).map(|line| {
             line.unwrap_or_else(|status| {
                 let (text, code) = (status.message(), status.code() as i32);
                 format!(
@@ -154,6 +158,7 @@ impl Gateway {
             })
         });
         Ok(Response::builder()
+            .status(status)
             .header(CONTENT_TYPE, "application/json")
             .body(lines.boxed())
             .expect("the headers are constant"))
@@ -174,8 +179,8 @@ impl Gateway {
     /// As in etcd, it takes a leader and no alarm.
     async fn health(&self) -> Answer {
         let alarms = async {
-            let responses =
-                self.call("Maintenance/Alarm", HeaderMap::new(), methods::EMPTY_MESSAGE).await?;
+            let method = Method::at("/v3/maintenance/alarm").expect("it is listed");
+            let responses = self.call(method, HeaderMap::new(), methods::EMPTY_MESSAGE).await?;
             let (message, _) = only(responses).await?;
             crate::grpc::decode::<etcd_proto::AlarmResponse>(message)
         };

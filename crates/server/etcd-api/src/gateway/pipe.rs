@@ -11,13 +11,15 @@ use tokio::io::DuplexStream;
 use tokio::task::JoinSet;
 use tonic::{Code, Status};
 
+use super::methods::Method;
+use crate::answer::SMALL_READ;
 use crate::connection::Connection;
 use crate::cork::Progress;
 use crate::errors::unknown_outcome;
 use crate::grpc::PREFIX_BYTES;
 use crate::keepalive::Pings;
 use crate::pool::Grant;
-use crate::quota::{CALL_WINDOW_BYTES, CLIENT_JSON_BYTES};
+use crate::quota::{CALL_WINDOW_BYTES, CLIENT_JSON_BYTES, ConnectionQuota};
 use crate::receipt::Pinger;
 use crate::rights::Caller;
 use crate::{Api, session, thread_share};
@@ -48,13 +50,13 @@ impl Gateway {
     /// Each response comes with room for itself and its JSON.
     pub(super) async fn call(
         &self,
-        method: &str,
+        method: &'static Method,
         metadata: HeaderMap,
         requests: Bytes,
     ) -> Result<impl Stream<Item = Result<(Bytes, Grant), Status>> + use<>, Status> {
         let unread = self.connection.quota.unread(CALL_WINDOW_BYTES)?;
-        let package = if method.contains('.') { "" } else { "etcdserverpb." };
-        let head = Request::post(format!("http://gateway/{package}{method}"));
+        let package = if method.grpc.contains('.') { "" } else { "etcdserverpb." };
+        let head = Request::post(format!("http://gateway/{package}{}", method.grpc));
         let head = head.header(CONTENT_TYPE, "application/grpc").header(TE, "trailers");
         let mut head = head.body(()).expect("the headers are constant");
         head.headers_mut().extend(metadata);
@@ -67,21 +69,40 @@ impl Gateway {
         let (head, body) = calling.await.map_err(|_| unknown_outcome())?.into_parts();
         check(&head.headers)?;
         let state = (body, BytesMut::new(), self.connection.clone(), unread);
-        Ok(stream::try_unfold(state, |(mut body, mut arrived, connection, unread)| async move {
-            if !fill(&mut body, &mut arrived, PREFIX_BYTES).await? {
-                let trailers = body.trailers().await.ok().flatten().ok_or_else(unknown_outcome)?;
-                return check(&trailers).map(|()| None);
-            }
-            let (_, length) = (arrived.get_u8(), arrived.get_u32() as usize);
-            // It may not fail: the answer can be that of a write.
-            let room = connection.quota.json.wait((3 * length).min(CLIENT_JSON_BYTES)).await;
-            if !fill(&mut body, &mut arrived, length).await? {
-                return Err(unknown_outcome());
-            }
-            // A copy, or a long watch would keep the buffer of its largest response.
-            let rest = BytesMut::from(&arrived.split_off(length)[..]);
-            Ok(Some(((arrived.freeze(), room), (body, rest, connection, unread))))
-        }))
+        Ok(stream::try_unfold(
+            state,
+            move |(mut body, mut arrived, connection, unread)| async move {
+                if !fill(&mut body, &mut arrived, PREFIX_BYTES).await? {
+                    let trailers =
+                        body.trailers().await.ok().flatten().ok_or_else(unknown_outcome)?;
+                    return check(&trailers).map(|()| None);
+                }
+                let (_, length) = (arrived.get_u8(), arrived.get_u32() as usize);
+                let room = room_for(length, method, &connection.quota).await?;
+                if !fill(&mut body, &mut arrived, length).await? {
+                    return Err(unknown_outcome());
+                }
+                // A copy, or a long watch would keep the buffer of its largest response.
+                let rest = BytesMut::from(&arrived.split_off(length)[..]);
+                Ok(Some(((arrived.freeze(), room), (body, rest, connection, unread))))
+            },
+        ))
+    }
+}
+
+/// Small responses do not wait behind large ones, and only a stream waits without a limit.
+async fn room_for(
+    length: usize,
+    method: &Method,
+    quota: &ConnectionQuota,
+) -> Result<Grant, Status> {
+    let room = if length <= SMALL_READ.response_bytes { &quota.small_json } else { &quota.json };
+    let bytes = (3 * length).min(CLIENT_JSON_BYTES);
+    match method.grpc {
+        _ if method.is_stream => Ok(room.wait(bytes).await),
+        "KV/Range" => room.take(bytes).await,
+        // It may have written, which `too many requests` would deny.
+        _ => room.take(bytes).await.map_err(|_| unknown_outcome()),
     }
 }
 
@@ -129,4 +150,33 @@ async fn fill(
 
 fn check(headers: &HeaderMap) -> Result<(), Status> {
     Status::from_header_map(headers).filter(|it| it.code() != Code::Ok).map_or(Ok(()), Err)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures_util::FutureExt;
+    use tokio::time::timeout;
+
+    use super::*;
+    use crate::errors;
+    use crate::quota::KeeperQuota;
+
+    /// AP10
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_download_holds_up_no_small_response_and_no_large_one_for_long() {
+        let quota =
+            ConnectionQuota::new(&KeeperQuota::new(1, Duration::from_secs(10)), store::ClientId(1));
+        let room = |length, path| {
+            timeout(Duration::from_mins(1), room_for(length, Method::at(path).unwrap(), &quota))
+        };
+        let _download = room(190 << 20, "/v3/kv/range").await.unwrap().unwrap();
+        let mut next = std::pin::pin!(room(190 << 20, "/v3/kv/range"));
+        assert!(next.as_mut().now_or_never().is_none());
+        assert!(matches!(room(30, "/v3/kv/put").now_or_never(), Some(Ok(Ok(_)))));
+        assert!(next.await.unwrap().is_err_and(|it| errors::is_busy(&it)));
+        let txn = room(190 << 20, "/v3/kv/txn").await.unwrap();
+        assert!(txn.is_err_and(|it| errors::is_unknown_outcome(&it)));
+    }
 }

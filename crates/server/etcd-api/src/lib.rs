@@ -46,6 +46,7 @@ mod scatter;
 mod session;
 mod tables;
 mod thread_share;
+mod token;
 mod turns;
 mod watch;
 

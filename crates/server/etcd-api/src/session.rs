@@ -120,9 +120,11 @@ impl Session {
     fn poll_transport(&mut self) -> Poll<Result<(), h2::Error>> {
         let Self { http, calls, backlog, connection, .. } = self;
         let cx = &mut calls.context_of(Part::Transport);
-        while let Some((request, to)) = ready!(backlog.poll_accept(cx, |cx| http.poll_accept(cx))?)
+        while let Some((mut request, to)) =
+            ready!(backlog.poll_accept(cx, |cx| http.poll_accept(cx))?)
         {
             connection.tables.have_held(backlog.recent_calls());
+            crate::token::unpack(&mut request);
             if let Some(to) = connection.screen(&request, to) {
                 // Boxed, since whatever a call last waited for keeps its task's memory.
                 calls.start(Box::pin(connection.clone().serve_call(request, to)));

@@ -1,6 +1,6 @@
 //! What is kept of a write's answer: the reply, with a stub in place of each record in it.
 //!
-//! A stub has the record's revision and a hash of its key. A repeated answer reads the record from
+//! A stub has the record's stamp and a hash of its key. A repeated answer reads the record from
 //! the history. So no key or value is stored twice, or stays readable after its history has gone.
 
 use std::collections::HashMap;
@@ -21,7 +21,9 @@ use crate::rows::{Counters, Latest, Record, Stamp, Version, inconsistent};
 use crate::{Failure, Rejection};
 
 /// Any number of puts and deletes, or some 1,400 stubs.
-const KEPT_BYTES_MAX: usize = 16 << 10;
+const KEPT_BYTES_MAX: usize = 20 << 10;
+/// More distinct hashes would not fit.
+const PLACED_STUBS_MAX: usize = KEPT_BYTES_MAX / 8;
 /// An answer of these sizes is compressed. A large transaction's says the same thousands of times.
 const DEFLATED_BYTES: RangeInclusive<usize> = 1024..=256 << 10;
 /// Opens a compressed answer, as no verdict does.
@@ -44,17 +46,18 @@ struct Opening {
     header: Option<ResponseHeader>,
 }
 
-/// By revision and by the hash of the key, so that each revision is scanned once.
-type Changes = HashMap<i64, HashMap<[u8; 8], (Stamp, Bytes)>>;
+/// The puts, by revision and by the hash of the key, so that each revision is scanned once.
+type Changes = HashMap<i64, HashMap<[u8; 8], (Bytes, Record)>>;
 
 type Visit<'a> = &'a mut dyn FnMut(&mut KeyValue) -> Result<(), Failure>;
 
 /// None if `reply` says only that this try did nothing, and another may.
-pub fn to_keep(id: &RequestId, reply: &Bytes) -> Option<Bytes> {
+pub fn to_keep(id: &RequestId, reply: &Bytes, tx: &Transaction) -> Option<Bytes> {
     let response = match decode_reply(reply.clone())? {
         Ok(response) => response,
         Err(rejection) => return (!rejection.is_lack()).then(|| reply.clone()),
     };
+    let mut lookups = 0..PLACED_STUBS_MAX;
     let kept = match id.returns_records {
         false => Some(reply.clone()),
         true if reply.len() > REPLY_BYTES_MAX => None,
@@ -62,6 +65,11 @@ pub fn to_keep(id: &RequestId, reply: &Bytes) -> Option<Bytes> {
             *record = KeyValue {
                 key: Bytes::copy_from_slice(&id.hash(&record.key)),
                 mod_revision: record.mod_revision,
+                create_revision: lookups
+                    .next()
+                    .and_then(|_| change_of(record, tx))
+                    .unwrap_or(0)
+                    .into(),
                 // A range may have asked for keys only.
                 version: (!record.value.is_empty()).into(),
                 ..Default::default()
@@ -121,7 +129,13 @@ fn inflate(kept: Bytes) -> Result<Bytes, store::Error> {
     answer.map(Bytes::from).map_err(|_| inconsistent())
 }
 
-/// None unless a range at some revision would still return it.
+/// Its place among its revision's changes. That only spares [`find`] a scan, so a lookup may fail.
+fn change_of(record: &KeyValue, tx: &Transaction) -> Option<u32> {
+    let latest = Latest::load(tx, &record.key).ok()??;
+    Some(latest.version_at(tx, record.mod_revision).ok()??.0.change)
+}
+
+/// None unless a range or a watch at some revision would still return it.
 fn find(
     id: &RequestId,
     stub: &KeyValue,
@@ -129,21 +143,42 @@ fn find(
     changes: &mut Changes,
     tx: &Transaction,
 ) -> Result<Option<(Bytes, Record)>, Failure> {
+    let Some((key, record)) = find_put(id, stub, changes, tx)? else { return Ok(None) };
+    let (latest, revision) = (Latest::load(tx, &key)?.unwrap_or_default(), stub.mod_revision);
+    let last = latest.version_at(tx, revision.max(counters.compacted))?;
+    // Its own revision may have deleted it again.
+    let is_shown = |(stamp, _): (Stamp, _)| {
+        stamp == record.stamp || stamp.revision == revision && revision > counters.compacted
+    };
+    Ok(last.is_some_and(is_shown).then_some((key, record)))
+}
+
+fn find_put(
+    id: &RequestId,
+    stub: &KeyValue,
+    changes: &mut Changes,
+    tx: &Transaction,
+) -> Result<Option<(Bytes, Record)>, Failure> {
     let revision = stub.mod_revision;
+    let stamp = Stamp { revision, change: stub.create_revision as u32 };
+    if let Some(Version { key, facts: Some(facts), .. }) = Version::load(tx, stamp)?
+        && stub.key[..] == id.hash(&key)
+    {
+        return Ok(Some((key, Record { stamp, facts })));
+    }
     if let Entry::Vacant(place) = changes.entry(revision) {
         let by_hash = place.insert(HashMap::new());
         for found in Version::scan(tx, Stamp { revision, change: 0 }) {
-            let (stamp, _, Version { key, .. }) = found?;
+            let (stamp, _, Version { key, facts, .. }) = found?;
             if stamp.revision != revision {
                 break;
             }
-            by_hash.entry(id.hash(&key)).or_insert((stamp, key));
+            if let Some(facts) = facts {
+                by_hash.insert(id.hash(&key), (key, Record { stamp, facts }));
+            }
         }
     }
-    let Some((stamp, key)) = changes[&revision].get(&stub.key[..]) else { return Ok(None) };
-    let latest = Latest::load(tx, key)?.unwrap_or_default();
-    let record = latest.record_at(tx, revision.max(counters.compacted))?;
-    Ok(record.filter(|it| it.stamp == *stamp).map(|record| (key.clone(), record)))
+    Ok(changes[&revision].get(&stub.key[..]).cloned())
 }
 
 fn summary(id: &RequestId, response: Bytes) -> Bytes {

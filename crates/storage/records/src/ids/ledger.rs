@@ -4,6 +4,7 @@
 //! |--------------|----------------------------------------|
 //! | `i`          | [`Ledger`], and the page that is open  |
 //! | `i` + number | a [`Page`] that is closed              |
+//! | `iu`         | the key of the last page with an id that has no time |
 //!
 //! A page is its [`Dates`] and then its entries. None of it is a body, which a keeper might lack.
 
@@ -16,6 +17,7 @@ use super::times::{Forgotten, Span};
 use crate::rows::inconsistent;
 
 pub const LEDGER: &[u8] = b"i";
+const TIMELESS: &[u8] = b"iu";
 
 /// Each write copies the open page, and each page costs every keeper a row and a delete.
 const PAGE_BYTES: usize = 1024;
@@ -73,6 +75,19 @@ impl Ledger {
         }
         self.dates.made = Some(made);
         open
+    }
+
+    /// Notes that the id which is about to be added has no time.
+    pub fn note_timeless(&self, tx: &mut Transaction) -> Result<(), Error> {
+        let page = page_key(self.end);
+        if tx.get_uncharged(TIMELESS)?.is_none_or(|it| it.head() != page) {
+            tx.put(TIMELESS, &page, Bytes::new());
+        }
+        Ok(())
+    }
+
+    pub fn has_timeless(&self, tx: &Transaction) -> Result<bool, Error> {
+        Ok(tx.get_uncharged(TIMELESS)?.is_some_and(|it| it.head() >= &page_key(self.first)[..]))
     }
 
     /// Saves it, with one more entry in its `open` page.

@@ -42,8 +42,8 @@ const PAGES_LOOKED_UP_MAX: u64 = 32;
 const PAGES_FORGOTTEN_AT_ONCE: usize = 256;
 
 /// An id is kept until its time has passed, so one from further ahead would hold its room too long.
-/// A clock that is set to the wrong time zone stays within this.
-const AHEAD_MAX_MS: u64 = Duration::from_hours(24).as_millis() as u64;
+const AHEAD_MAX_MS: u64 = 366 * DAY_MS;
+const DAY_MS: u64 = Duration::from_hours(24).as_millis() as u64;
 
 /// The last eighth of the room is shared out, so that no one client can keep the others from writing.
 const RESERVE_DIVISOR: u64 = 8;
@@ -57,12 +57,15 @@ pub struct IdLimits {
     pub kept_for: Duration,
     /// In one shard. A put takes 34 of them, and 12 to 20 bytes of memory.
     pub bytes: u64,
+    /// Nothing tells a forgotten id without a time from a new one. So it stays until all take this much.
+    pub spare_bytes: u64,
 }
 
 impl Default for IdLimits {
     /// A minute more than is promised, and room for 125,000 puts a second before the reserve.
+    /// The spare room has a million ids.
     fn default() -> Self {
-        Self { kept_for: Duration::from_mins(11), bytes: 3 << 30 }
+        Self { kept_for: Duration::from_mins(11), bytes: 3 << 30, spare_bytes: 34 << 20 }
     }
 }
 
@@ -131,21 +134,23 @@ impl Ids {
             if ledger.forgotten.contains(made_ms) {
                 return Ok(reject(Rejection::IdTooOld));
             }
-            // This leader's clock may be far behind, but some leader's has passed what is forgotten.
-            if made_ms > now_ms(tx).max(ledger.forgotten.latest_ms()) + AHEAD_MAX_MS {
+            if made_ms > known_ms(&ledger, tx) + AHEAD_MAX_MS {
                 return Ok(reject(Rejection::IdAhead));
             }
         }
         let is_of_leases = command.first() == Some(&leases::LEASE);
         let reply = execute(command, tx)?;
         let kept = if is_of_leases { &leases::Reply::without_keys(&reply) } else { &reply };
-        let Some(answer) = answer::to_keep(id, kept) else { return Ok(reply) };
+        let Some(answer) = answer::to_keep(id, kept, tx) else { return Ok(reply) };
         let entry = Entry { digest: id.digest, request_hash: id.request_hash, answer: &answer };
         if let Err(lack) = self.take_room(id, &entry, &ledger, tx) {
             tx.discard();
             return into_reply(Err(lack.into()));
         }
         let open = id.made_at_ms.map_or(open, |it| ledger.note_time(tx, open, it, self.skew_ms()));
+        if id.made_at_ms.is_none() {
+            ledger.note_timeless(tx)?;
+        }
         ledger.add(tx, open, &entry);
         Ok(reply)
     }
@@ -165,8 +170,10 @@ impl Ids {
         }
         if let Some(due_ms) = ledger.dates.served_ms.checked_sub(self.kept_ms()) {
             let passed_ms = now_ms(tx).saturating_sub(self.skew_ms());
+            let is_sparing = !tx.low_on_space() && ledger.has_timeless(tx)?;
             for _ in 0..PAGES_FORGOTTEN_AT_ONCE {
-                if !ledger.forget_first(tx, due_ms, passed_ms)? {
+                let has_room = is_sparing && ledger.bytes < self.limits.spare_bytes;
+                if has_room || !ledger.forget_first(tx, due_ms, passed_ms)? {
                     break;
                 }
             }
@@ -286,13 +293,14 @@ impl Ids {
             *taken += postcard::experimental::serialized_size(entry).expect("it is plain") as u64;
             *taken <= bytes_max
         };
-        // Such an id holds its room for up to a day, so it gets no ration, and only half the room.
+        // Such an id holds its room for long, so it gets no ration, and half the room for one day.
         let is_ahead = id.made_at_ms.is_some_and(|it| it > now_ms(tx) + self.kept_ms());
         let frees_nothing = tx.low_on_space() && tx.written_bytes() == 0;
         if frees_nothing && (is_ahead || !take(Ration::LowOnSpace, LOW_ON_SPACE_BYTES)) {
             return Err(Rejection::NoSpace);
         }
-        if is_ahead && ledger.bytes >= self.limits.bytes / 2 {
+        let days = id.made_at_ms.unwrap_or(0).saturating_sub(known_ms(ledger, tx)).div_ceil(DAY_MS);
+        if is_ahead && ledger.bytes >= self.limits.bytes / 2 / days.max(1) {
             return Err(Rejection::TooManyIds);
         }
         let reserve = self.limits.bytes / RESERVE_DIVISOR;
@@ -330,6 +338,11 @@ impl Memory {
             rations_since_ms: ledger.dates.served_ms,
         })
     }
+}
+
+/// This leader's clock may be far behind, but some leader's has passed what is forgotten.
+fn known_ms(ledger: &Ledger, tx: &Transaction) -> u64 {
+    now_ms(tx).max(ledger.forgotten.latest_ms())
 }
 
 fn now_ms(tx: &Transaction) -> u64 {

@@ -43,10 +43,11 @@ impl Forgotten {
         spans.insert(spans.partition_point(|it| it.from < span.from), span);
         if spans.len() > SPANS_MAX {
             // If clocks jumped over a gap, the true time has since used up as much of it as the
-            // span after it is long. The gap with the least left is given up.
+            // times after it reach. The gap with the least left is given up.
+            let latest = spans.iter().map(|it| it.to).max().expect("there are several");
             let left_before = |&at: &usize| {
-                let (before, Span { from, to }) = (spans[at - 1], spans[at]);
-                from as i64 - before.to as i64 - (to - from) as i64
+                let (before, from) = (spans[at - 1], spans[at].from);
+                from as i64 - before.to as i64 - (latest - from) as i64
             };
             let at = (1..spans.len()).min_by_key(left_before).expect("there are several");
             spans[at - 1] = spans[at - 1].join(spans[at]);

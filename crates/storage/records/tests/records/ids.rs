@@ -243,6 +243,8 @@ fn an_answer_that_is_too_large_to_keep_is_given_once_and_then_summed_up() {
 #[test]
 fn ids_last_for_ten_minutes_of_service_whatever_the_clock_does_and_then_leave_no_rows() {
     let (mut rig, command) = (Rig::new(FOREVER), with_id("x", &put("a", "1")));
+    let limits = IdLimits { spare_bytes: 0, ..IdLimits::default() };
+    rig.lead_with(Records::new(FOREVER).with_id_limits(limits));
     let early = with_id("early", &put("a", "0"));
     let first = rig.send(early.clone());
     rig.serve_for(10 * MINUTE);
@@ -254,12 +256,12 @@ fn ids_last_for_ten_minutes_of_service_whatever_the_clock_does_and_then_leave_no
     rig.execute(Vec::new());
     rig.now += 24 * 60 * MINUTE;
     rig.serve_for(2 * MINUTE);
-    rig.begin_term(FOREVER);
+    rig.lead_with(Records::new(FOREVER).with_id_limits(limits));
     rig.serve_for(3 * MINUTE);
     assert_eq!(rig.send(command), first);
     // The new leader does not know for how long the last one was idle.
     rig.serve_for(8 * MINUTE);
-    assert_eq!(rig.reader.snapshot().scan(b"i", Some(b"j")).count(), 1);
+    assert_eq!(rig.reader.snapshot().scan(b"i", Some(b"iu")).count(), 1);
     rig.rows();
 }
 
@@ -314,7 +316,7 @@ fn a_client_whose_clock_is_ahead_shuts_nobody_out() {
     let mut rig = Rig::new(FOREVER);
     let (right, ahead) = (put_made_at(rig.now), put_made_at(rig.now + HOUR));
     let first = rig.execute(vec![right.clone(), ahead.clone()]).remove(1);
-    assert_eq!(rig.send(put_made_at(rig.now + 25 * HOUR)), Err(Rejection::IdAhead));
+    assert_eq!(rig.send(put_made_at(rig.now + 367 * 24 * HOUR)), Err(Rejection::IdAhead));
     for minute in 1..=80 {
         rig.serve_for(MINUTE);
         let odd = Duration::from_millis(minute);
@@ -377,7 +379,7 @@ fn a_leader_whose_clock_is_wrong_shuts_nobody_out_even_if_a_client_shares_it() {
 #[test]
 fn a_store_that_is_full_of_ids_refuses_new_ones_first_of_whoever_filled_it() {
     let (mut rig, request) = (Rig::new(FOREVER), put("a", "1"));
-    let limits = IdLimits { bytes: 64 << 10, ..IdLimits::default() };
+    let limits = IdLimits { bytes: 64 << 10, spare_bytes: 1 << 10, ..IdLimits::default() };
     rig.lead_with(Records::new(FOREVER).with_id_limits(limits));
     let mut send = |client, id: usize| {
         rig.send(command(client, &id.to_string(), &request, ResponseLimit::Full))
@@ -425,4 +427,93 @@ fn a_leader_that_has_just_started_executes_no_id_until_it_knows_them_all() {
     (0..2).for_each(|_| rig.follow());
     assert_eq!(rig.send(with_id(19_999, &request)), last);
     assert_eq!(rig.revision(), 20_001);
+}
+
+/// TB7
+#[test]
+fn a_repeated_answer_costs_no_scan_of_the_bundles_that_its_records_came_in() {
+    let mut rig = Rig::new(FOREVER);
+    for bundle in 0..110 {
+        let others = (0..9000).map(|it| put(format!("x{it}"), ""));
+        rig.write(txn(others.chain([put(format!("a{bundle}"), "1")]))).unwrap();
+    }
+    let command = with_id(1, &delete_returning("a", "b"));
+    let first = rig.send(command.clone());
+    assert!(first.is_ok());
+    assert_eq!(rig.send(command), first);
+}
+
+/// TB8
+#[test]
+fn an_answer_is_repeated_though_one_revision_changed_its_record_twice() {
+    let mut rig = Rig::new(FOREVER);
+    rig.write(put("z", "old")).unwrap();
+    let requests = [
+        txn([delete("y", "\0"), put("z", "new"), Request::Range(everything())]),
+        put_returning("z", "newer"),
+        txn([put("z", "brief"), delete_returning("y", "\0")]),
+    ];
+    for (id, request) in requests.iter().enumerate() {
+        let first = rig.send(with_id(id, request));
+        assert!(first.is_ok());
+        assert_eq!(rig.send(with_id(id, request)), first);
+    }
+}
+
+/// K112
+#[test]
+fn an_id_without_a_time_is_kept_until_its_room_is_needed() {
+    let (mut rig, command) = (Rig::new(FOREVER), with_id("x", &put("a", "1")));
+    let first = rig.execute(vec![command.clone(), put_made_at(rig.now)]).remove(0);
+    rig.serve_for(15 * MINUTE);
+    assert_eq!(rig.send(command), first);
+
+    let limits = IdLimits { spare_bytes: 8 << 10, ..IdLimits::default() };
+    rig.lead_with(Records::new(FOREVER).with_id_limits(limits));
+    rig.execute((0..2000).map(|id| with_id(id, &put("a", "1"))).collect());
+    rig.serve_for(12 * MINUTE);
+    assert!((5..12).contains(&rig.reader.snapshot().scan(b"i", Some(b"j")).count()));
+    rig.rows();
+}
+
+/// K141
+#[test]
+fn a_leader_whose_clock_is_days_behind_takes_new_ids() {
+    let mut rig = Rig::new(FOREVER);
+    let limits = IdLimits { bytes: 640 << 10, ..IdLimits::default() };
+    rig.lead_with(Records::new(FOREVER).with_id_limits(limits));
+    let truth = rig.now + 10 * 24 * HOUR;
+    let ids = (0..2000).map(|it| put_made_at(truth - Duration::from_millis(it)));
+    let outcomes = rig.execute(ids.collect());
+    assert!(outcomes[..800].iter().all(Result::is_ok));
+    // They hold their room for ten days, so they get a tenth of the half.
+    assert_eq!(outcomes[1999], Err(Rejection::TooManyIds));
+}
+
+/// What is open of K141.
+#[test]
+#[should_panic(expected = "a right clock's id was refused: Err(IdAhead)")]
+fn a_leader_whose_clock_is_years_behind_takes_new_ids() {
+    let mut rig = Rig::new(FOREVER);
+    let outcome = rig.send(put_made_at(rig.now + 1000 * 24 * HOUR));
+    assert!(outcome.is_ok(), "a right clock's id was refused: {outcome:?}");
+}
+
+/// K142
+#[test]
+fn stray_ids_of_long_ago_do_not_close_the_gap_that_clocks_have_jumped_over() {
+    let mut rig = Rig::new(FOREVER);
+    let (truth, year) = (rig.now + 40 * 365 * 24 * HOUR, 365 * 24 * HOUR);
+    rig.now = truth;
+    rig.execute([30, 20, 10, 0].map(|it| put_made_at(truth - it * year)).into());
+    rig.now += year;
+    for _ in 0..14 {
+        rig.send(put_made_at(rig.now)).unwrap();
+        rig.serve_for(MINUTE);
+    }
+    rig.now = truth + 14 * MINUTE;
+    for _ in 0..20 {
+        rig.send(put_made_at(rig.now)).unwrap();
+        rig.serve_for(MINUTE);
+    }
 }

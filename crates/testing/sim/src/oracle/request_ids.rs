@@ -14,7 +14,8 @@ use crate::hosts::WALL_CLOCK_AT_FIRST;
 
 /// Short enough that the longer runs forget ids. Half of it outlasts what a fast or jumping
 /// monotonic clock can take away.
-pub const ID_LIMITS: IdLimits = IdLimits { kept_for: Duration::from_secs(12), bytes: u64::MAX };
+pub const ID_LIMITS: IdLimits =
+    IdLimits { kept_for: Duration::from_secs(12), bytes: u64::MAX, spare_bytes: 0 };
 
 /// By the number of each write's first try.
 #[derive(Default)]

@@ -1,0 +1,13 @@
+# Clocks that had been ahead shut out every UUIDv7 (K142)
+
+**Who found it.** An independent check of the known limits.
+
+**How it showed.** After three ids from decades ago and 12 minutes of clocks a year ahead, right clocks' ids were refused.
+
+**Cause.** The forgotten times keep three gaps. Those between the stray ids were wider than the one that held the present.
+
+**Fix.** A gap's width is lessened by all the time after it, not only by the next span. So old gaps close first.
+
+**Test.** `stray_ids_of_long_ago_do_not_close_the_gap_that_clocks_have_jumped_over`.
+
+**What is left.** Three gaps cannot cover clocks that jump ahead several times in a row.

@@ -126,8 +126,17 @@ impl Identity {
         self.view.learn(heard);
     }
 
-    /// Adds what every node says of itself: its `release`, `generation` and `certificate`, and the
-    /// `configuration_version` that it has heard of.
+    /// Whether a setting that it reads only at a start has been changed since.
+    fn runs_on_old_settings(&self) -> bool {
+        let (view, old) = (self.view(), &*self.at_start);
+        view.committed().filter(|it| it.version > old.version).is_some_and(|new| {
+            let change = config::Change { old, new };
+            change.restarts().values().flatten().any(|it| *it == self.node.name)
+        })
+    }
+
+    /// Adds what every node says of itself: its `release`, `generation` and `certificate`, the
+    /// `configuration_version` that it has heard of, and whether it `runs_on_old_settings`.
     pub fn add_to_status(&self, mut status: Value) -> Value {
         if let Some(fields) = status.as_object_mut() {
             fields.insert("release".to_owned(), serde_json::json!(crate::Release::own()));
@@ -135,6 +144,7 @@ impl Identity {
             fields.insert("certificate".to_owned(), serde_json::json!(self.certificate()));
             let version = self.view().directory().version();
             fields.insert("configuration_version".to_owned(), version.into());
+            fields.insert("runs_on_old_settings".to_owned(), self.runs_on_old_settings().into());
             if self.node().role == config::Role::Acceptor {
                 let view = self.view();
                 let names = view.latest().keepers().map(|it| &it.name);

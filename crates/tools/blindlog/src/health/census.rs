@@ -266,6 +266,7 @@ fn known_figures(cluster: &Cluster, said: &Value) -> Value {
         "shards": BTreeMap::from_iter(shards),
         "room_to_join_bytes": said["room_to_join_bytes"].as_u64(),
         "release": net::Release::deserialize(&said["release"]).ok(),
+        "runs_on_old_settings": said["runs_on_old_settings"].as_bool(),
         "generation": said["generation"].as_u64(),
         "certificate": certificate.filter(|it| it.trusts.len() <= AUTHORITIES_MAX),
         "configuration_version": said["configuration_version"].as_u64(),

@@ -40,9 +40,8 @@ impl<'a> Overview<'a> {
         }
     }
 
-    /// Whether every shard has all it needs, and has lately refused no write.
     pub fn is_serving(&self) -> bool {
-        self.shards.iter().all(|shard| shard.is_serving() && shard.refusal().is_none())
+        self.shards.iter().all(Survey::serves_clients)
     }
 
     /// How many more machines, whichever they are, may fail. `None` if too many already have.
@@ -71,7 +70,7 @@ impl<'a> Overview<'a> {
                 _ => format!("Shard {id} is refusing writes: {why}."),
             };
         }
-        if self.shards.iter().any(|shard| shard.history().is_some_and(|it| it.is_loading)) {
+        if self.shards.iter().any(Survey::is_closed) {
             return "The cluster is closed to clients until its import or restore has finished."
                 .into();
         }

@@ -171,10 +171,11 @@ impl ShardReport {
         };
         let moving = survey.moves().into_iter().next();
         let refusing = survey.refusal().filter(|_| survey.is_serving());
+        let opening = survey.is_closed().then(|| "its import or restore to finish".to_owned());
         Self {
             id: survey.shard.id,
-            serving: survey.is_serving() && refusing.is_none(),
-            waiting_for: (!survey.is_serving()).then(|| survey.awaited()),
+            serving: survey.serves_clients(),
+            waiting_for: (!survey.is_serving()).then(|| survey.awaited()).or(opening),
             declare_lost: survey.to_declare_lost(),
             refusing,
             failures_to_spare: survey.spares().map(|(acceptors, keepers)| acceptors.min(keepers)),
@@ -303,6 +304,8 @@ fn troubles(answer: &Answer, places: &[Place]) -> Vec<String> {
             keeper::Brake::Commits | keeper::Brake::Laggard => None,
         }),
         is_slowing.then(|| "slowing writes for a node that catches up".to_owned()),
+        (answer.said.as_ref().is_ok_and(|it| it["runs_on_old_settings"] == true))
+            .then(|| "a setting waits for its restart, with the new cluster.toml".to_owned()),
         certificate.map(|it| format!("its certificate expires on {}", it.expiry_date())),
     ];
     troubles.into_iter().flatten().collect()

@@ -153,6 +153,16 @@ impl<'a> Survey<'a> {
         self.serving_leader().is_some() && self.spares().is_some() && self.is_configured()
     }
 
+    /// Whether an import or a restore keeps clients out.
+    pub fn is_closed(&self) -> bool {
+        self.history().is_some_and(|it| it.is_loading)
+    }
+
+    /// Whether it has all it needs, is open, and has lately refused no write.
+    pub fn serves_clients(&self) -> bool {
+        self.is_serving() && !self.is_closed() && self.refusal().is_none()
+    }
+
     /// Until then requests wait, and the next leader would commit its own file instead.
     fn is_configured(&self) -> bool {
         self.census.version_in(self.shard.id).is_some()
@@ -196,6 +206,7 @@ impl<'a> Survey<'a> {
         let acceptors = votes(&is_spare).saturating_sub(self.votes_needed());
 
         let fit = self.keepers().map(|(_, said)| said).filter(|it| !is_blank(it));
+        let fit = fit.filter(|it| it.state != keeper::State::CatchingUp && !it.awaits_room);
         let fit = fit.filter(|it| !it.unfit && !it.low_on_space && it.missing_site_key.is_none());
         let spare_from = |said: &keeper::Status| {
             let is_lost =

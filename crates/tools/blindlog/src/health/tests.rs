@@ -163,6 +163,8 @@ fn only_a_node_that_could_stand_in_is_a_spare() {
         report.failures_to_spare.unwrap()
     };
     assert_eq!(spares(&[2], "unfit", json!(true)), 1);
+    assert_eq!(spares(&[2], "state", json!("catching-up")), 1);
+    assert_eq!(spares(&[2], "awaits_room", json!(true)), 1);
     assert_eq!(spares(&[1, 2], "low_on_space", json!(true)), 0);
     assert_eq!(spares(&[5, 6], "low_on_space", json!(true)), 0);
     assert_eq!(spares(&[2], "out_of_reach", json!([3, 4])), 2);
@@ -294,4 +296,17 @@ fn a_cluster_serves_only_once_its_first_configuration_is_committed() {
     }
     let report = Report::of(&census);
     assert!(!report.serving && report.verdict.contains("the first version"), "{}", report.verdict);
+}
+
+/// UP11
+#[test]
+fn a_cluster_that_is_closed_for_a_load_is_not_serving() {
+    let report = report(1, |answers| {
+        answers[0]["history"] = json!({
+            "oldest_revision": 1, "revision": 1, "bytes": 0, "audit_bytes": 0, "is_loading": true
+        });
+    });
+    assert!(report.verdict.contains("is closed"), "{}", report.verdict);
+    assert!(!report.serving && !report.shards[0].serving);
+    assert!(report.shards[0].waiting_for.is_some());
 }

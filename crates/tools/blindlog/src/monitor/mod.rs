@@ -102,6 +102,7 @@ impl Monitor {
     fn unreadiness(&self) -> Option<String> {
         match self.identity.node().role {
             Role::Keeper if (self.own_status)()["stopping"] == true => Some("stopping".into()),
+            Role::Keeper if self.is_closed() => Some("closed for an import or a restore".into()),
             Role::Keeper => keepers_unreadiness(&self.own_shards()),
             Role::Acceptor => {
                 let mut shards = self.held_shards().into_iter();
@@ -109,6 +110,10 @@ impl Monitor {
                 Some(format!("shard {shard} is catching up"))
             }
         }
+    }
+
+    fn is_closed(&self) -> bool {
+        self.own_shards::<Value>().values().any(|it| it["history"]["is_loading"] == true)
     }
 
     async fn metrics(self: &Arc<Self>) -> String {

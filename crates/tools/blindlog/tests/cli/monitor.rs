@@ -139,3 +139,23 @@ fn a_browser_shows_the_status_page() {
     kill(&site, &["acceptor-6", "acceptor-7"]);
     await_page(&[r#"<body class="bad">"#, "1 of acceptor-5, acceptor-6, acceptor-7 to come back"]);
 }
+
+/// K167a
+#[test]
+fn status_shows_a_restart_for_as_long_as_it_is_due() {
+    let site = Site::new();
+    let _dev = site.dev("");
+    let due = || site.status().to_string().matches("waits for its restart").count();
+    assert_eq!(due(), 0);
+    let text = std::fs::read_to_string(site.path("cluster.toml")).unwrap();
+    let text = text.replace("[tuning]\n", "[tuning]\nscrub_bytes_per_second = \"3MiB\"\n");
+    std::fs::write(site.path("cluster.toml"), text).unwrap();
+    site.run("apply --yes").unwrap();
+    eventually("every node to say so", || due() == 10);
+    let old = site.pid("acceptor-1");
+    kill(&site, &["acceptor-1"]);
+    eventually("it to end", || crate::harness::is_gone(old));
+    let _restarted = site.serve("acceptor-1");
+    site.await_state("acceptor-1", &["voting"]);
+    eventually("the others to say so", || due() == 9);
+}

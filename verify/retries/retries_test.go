@@ -101,14 +101,18 @@ func TestNoLibraryDoublesOrLosesAWriteWhileKeepersAreKilled(t *testing.T) {
 	}
 }
 
+func variables(c *cluster.Cluster, endpoints ...string) []string {
+	return append(os.Environ(), "ETCDCTL_ENDPOINTS="+strings.Join(endpoints, ","), "ETCDCTL_CACERT="+c.PKI("ca.pem"),
+		"ETCDCTL_CERT="+c.PKI("client.pem"), "ETCDCTL_KEY="+c.PKI("client-key.pem"))
+}
+
 func start(c *cluster.Cluster, library string) (*feed, error) {
 	var endpoints []string
 	for _, keeper := range c.Keepers() {
 		endpoints = append(endpoints, "https://"+keeper.Client)
 	}
 	program := exec.Command("../../examples/clients/run", library+"-feed")
-	program.Env = append(os.Environ(), "ETCDCTL_ENDPOINTS="+strings.Join(endpoints, ","), "ETCDCTL_CACERT="+c.PKI("ca.pem"),
-		"ETCDCTL_CERT="+c.PKI("client.pem"), "ETCDCTL_KEY="+c.PKI("client-key.pem"))
+	program.Env = variables(c, endpoints...)
 	program.Stderr = os.Stderr
 	input, inputErr := program.StdinPipe()
 	output, outputErr := program.StdoutPipe()

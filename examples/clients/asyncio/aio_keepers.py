@@ -3,24 +3,43 @@
 import asyncio
 import itertools
 import os
+import re
 import time
 import uuid
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import Any
-from urllib.parse import urlsplit
+from urllib.parse import urlencode, urlsplit
 
 import grpc
 from etcd3aio.kv import KVService
 
 # An id is remembered for ten minutes, so the tries must end well before that.
 PATIENCE_SECONDS, TRY_SECONDS = 300, 10
-PASSING = {"UNAVAILABLE", "DEADLINE_EXCEEDED", "CANCELLED", "INTERNAL", "UNKNOWN"}
+PASSING = {"UNAVAILABLE", "DEADLINE_EXCEEDED", "CANCELLED", "INTERNAL"}
+# With a limit, a write whose answer is larger would be applied and yet fail.
+OPTIONS = [("grpc.max_receive_message_length", -1)]
+
+Metadata = Sequence[tuple[str, str]] | None
 
 
 def uuid7() -> str:
     """It carries its time, so a try that comes too late is refused. Python 3.14 has uuid.uuid7."""
     return str(uuid.UUID(int=time.time_ns() // 1_000_000 << 80 | 7 << 76 | uuid.uuid4().int % (1 << 76)))
+
+
+def with_id(metadata: Metadata) -> Metadata:
+    """The token repeats blindlog's fields, since `etcd grpc-proxy` forwards no other."""
+    fields = [*(metadata or ()), ("blindlog-request-id", uuid7())]
+    return [*fields, ("token", urlencode([it for it in fields if it[0].startswith("blindlog-")]))]
+
+
+def is_passing(error: Any) -> bool:
+    code, text = error.code().name, error.details() or ""
+    if code in PASSING or re.search("too many request|request timed out|etcdserver: no leader", text):
+        return True
+    # It is the code of some broken connections, but also of any answer through etcd's proxy.
+    return code == "UNKNOWN" and "etcdserver:" not in text
 
 
 class Once:
@@ -33,15 +52,14 @@ class Once:
         senders = [channel.unary_unary(method, **codecs) for channel in self.channels]
 
         # The library enforces a caller's timeout by itself.
-        async def call(request: object, **_: object) -> Any:
-            metadata = [("blindlog-request-id", uuid7())]
+        async def call(request: object, metadata: Metadata = None, **_: object) -> Any:
+            metadata = with_id(metadata)
             end, pause = time.monotonic() + PATIENCE_SECONDS, 0.05
             for turn in itertools.count(next(self.turns)):
                 try:
                     return await senders[turn % len(senders)](request, timeout=TRY_SECONDS, metadata=metadata)
                 except grpc.aio.AioRpcError as error:
-                    is_passing = error.code().name in PASSING or "too many request" in error.details()
-                    if not is_passing or time.monotonic() > end:
+                    if not is_passing(error) or time.monotonic() > end:
                         raise
                 await asyncio.sleep(pause)
                 pause = min(2 * pause, 2)
@@ -54,6 +72,6 @@ def connect() -> Any:
     files = (Path(os.environ[f"ETCDCTL_{name}"]).read_bytes() for name in ("CACERT", "KEY", "CERT"))
     identity = grpc.ssl_channel_credentials(*files)
     keepers = os.environ["ETCDCTL_ENDPOINTS"].split(",")
-    channels = [grpc.aio.secure_channel(urlsplit(keeper).netloc, identity) for keeper in keepers]
+    channels = [grpc.aio.secure_channel(urlsplit(keeper).netloc, identity, OPTIONS) for keeper in keepers]
     # The library's own retries would each get a new id.
     return KVService(Once(channels), max_attempts=1)

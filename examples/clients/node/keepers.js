@@ -5,7 +5,7 @@ import { readFileSync } from "node:fs";
 
 import { InterceptingCall } from "@grpc/grpc-js";
 import { ExponentialBackoff, handleWhen, noop, retry } from "cockatiel";
-import { Etcd3, GRPCResourceExhastedError, isRecoverableError } from "etcd3";
+import { Etcd3, GRPCResourceExhastedError, GRPCUnknownError, isRecoverableError } from "etcd3";
 // It carries its time, so a try that comes too late is refused.
 import { v7 as uuid7 } from "uuid";
 
@@ -16,8 +16,12 @@ const TRY_MS = 10_000;
 // The id of the call that is being tried, and when to give up on it.
 const current = new AsyncLocalStorage();
 
-const isPassing = (error) =>
-  error instanceof GRPCResourceExhastedError ? error.message.includes("too many request") : isRecoverableError(error);
+function isPassing(error) {
+  if (/too many request|request timed out|etcdserver: no leader/.test(error.message)) return true;
+  // It is the code of some broken connections, but also of any answer through etcd's proxy.
+  if (error instanceof GRPCUnknownError) return !error.message.includes("etcdserver:");
+  return isRecoverableError(error) && !(error instanceof GRPCResourceExhastedError);
+}
 
 const retries = retry(
   handleWhen((error) => isPassing(error) && Date.now() < current.getStore().end),
@@ -29,6 +33,9 @@ function optionsOfTry({ isStream }) {
   const { id } = current.getStore();
   const start = (metadata, listener, next) => {
     metadata.set("blindlog-request-id", id);
+    // `etcd grpc-proxy` forwards no other field.
+    const ours = Object.entries(metadata.getMap()).filter(([name]) => name.startsWith("blindlog-"));
+    metadata.set("token", new URLSearchParams(ours).toString());
     next(metadata, listener);
   };
   const addId = (options, nextCall) => new InterceptingCall(nextCall(options), { start });
@@ -41,6 +48,13 @@ export function connect() {
   return new Etcd3({
     hosts: process.env.ETCDCTL_ENDPOINTS.split(","),
     credentials: { rootCertificate: file("CACERT"), privateKey: file("KEY"), certChain: file("CERT") },
+    grpcOptions: {
+      // With a limit, a write whose answer is larger would be applied and yet fail.
+      "grpc.max_receive_message_length": -1,
+      // Only pings tell a watch that its keeper has frozen.
+      "grpc.keepalive_time_ms": 10_000,
+      "grpc.keepalive_timeout_ms": 5_000,
+    },
     defaultCallOptions: optionsOfTry,
     faultHandling: {
       global: {

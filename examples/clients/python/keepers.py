@@ -2,18 +2,31 @@
 
 import itertools
 import os
+import re
 import time
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
-from urllib.parse import urlsplit
+from urllib.parse import urlencode, urlsplit
 
 import etcd3
 import grpc
+from etcd3 import etcdrpc
 
 # An id is remembered for ten minutes, so the tries must end well before that.
 PATIENCE_SECONDS, TRY_SECONDS = 300, 10
-PASSING = {"UNAVAILABLE", "DEADLINE_EXCEEDED", "CANCELLED", "INTERNAL", "UNKNOWN"}
+PASSING = {"UNAVAILABLE", "DEADLINE_EXCEEDED", "CANCELLED", "INTERNAL"}
+OPTIONS = [
+    # With a limit, a write whose answer is larger would be applied and yet fail.
+    ("grpc.max_receive_message_length", -1),
+    # Only pings tell a watch that its keeper has frozen.
+    ("grpc.keepalive_time_ms", 10_000),
+    ("grpc.keepalive_timeout_ms", 5_000),
+    ("grpc.http2.ping_timeout_ms", 5_000),
+    ("grpc.http2.max_pings_without_data", 0),
+]
+
+Metadata = Sequence[tuple[str, str]] | None
 
 
 def uuid7() -> str:
@@ -21,23 +34,40 @@ def uuid7() -> str:
     return str(uuid.UUID(int=time.time_ns() // 1_000_000 << 80 | 7 << 76 | uuid.uuid4().int % (1 << 76)))
 
 
+def with_id(metadata: Metadata) -> Metadata:
+    """The token repeats blindlog's fields, since `etcd grpc-proxy` forwards no other."""
+    fields = [*(metadata or ()), ("blindlog-request-id", uuid7())]
+    return [*fields, ("token", urlencode([it for it in fields if it[0].startswith("blindlog-")]))]
+
+
+def is_passing(error: Any) -> bool:
+    code, text = error.code().name, error.details() or ""
+    if code in PASSING or re.search("too many request|request timed out|etcdserver: no leader", text):
+        return True
+    # It is the code of some broken connections, but also of any answer through etcd's proxy.
+    return code == "UNKNOWN" and "etcdserver:" not in text
+
+
 class Once:
-    """Stands in for the KV stub. It gives a call an id, and sends it to one keeper after another until it is answered."""
+    """Stands in for a stub. It gives a call an id, and sends it to one keeper after another until it is answered."""
 
     def __init__(self, stubs: list[Any]) -> None:
         self.stubs, self.turns = stubs, itertools.count()
 
     def __getattr__(self, method: str) -> Callable[..., Any]:
-        def call(request: object, timeout: float | None = None, **_: object) -> Any:
-            metadata = [("blindlog-request-id", uuid7())]
+        def call(request: Any, timeout: float | None = None, metadata: Metadata = None, **_: object) -> Any:
+            metadata = with_id(metadata)
+            renewals = list(request) if method == "LeaseKeepAlive" else None
             end, pause = time.monotonic() + min(timeout or PATIENCE_SECONDS, PATIENCE_SECONDS), 0.05
             for turn in itertools.count(next(self.turns)):
                 send = getattr(self.stubs[turn % len(self.stubs)], method)
                 try:
-                    return send(request, min(TRY_SECONDS, end - time.monotonic()), metadata=metadata)
+                    seconds = min(TRY_SECONDS, end - time.monotonic())
+                    if renewals is not None:
+                        return list(send(iter(renewals), seconds, metadata=metadata))
+                    return send(request, seconds, metadata=metadata)
                 except grpc.RpcError as error:
-                    is_passing = error.code().name in PASSING or "too many request" in error.details()
-                    if not is_passing or time.monotonic() + pause > end:
+                    if not is_passing(error) or time.monotonic() + pause > end:
                         raise
                 time.sleep(pause)
                 pause = min(2 * pause, 2)
@@ -45,8 +75,26 @@ class Once:
         return call
 
 
+class Watches:
+    """Stands in for the Watch stub. It makes each call at a keeper that has just answered."""
+
+    def __init__(self, clients: list[Any]) -> None:
+        self.first = clients[0]
+        self.channels = itertools.cycle([client.channel for client in clients])
+
+    def Watch(self, requests: object, **_: object) -> Any:
+        for channel in self.channels:
+            try:
+                etcdrpc.ClusterStub(channel).MemberList(etcdrpc.MemberListRequest(), TRY_SECONDS)
+            except grpc.RpcError as error:
+                time.sleep(0.2)
+                if is_passing(error):
+                    continue
+            return etcdrpc.WatchStub(channel).Watch(requests, metadata=self.first.metadata)
+
+
 def connect() -> Any:
-    """Reads the variables that etcdctl does. Watches go to the first keeper."""
+    """Reads the variables that etcdctl does. A watch whose keeper fails gets an error: make it again."""
     clients = [
         etcd3.client(
             host=keeper.hostname,
@@ -55,8 +103,11 @@ def connect() -> Any:
             cert_cert=os.environ["ETCDCTL_CERT"],
             cert_key=os.environ["ETCDCTL_KEY"],
             timeout=PATIENCE_SECONDS,
+            grpc_options=OPTIONS,
         )
         for keeper in map(urlsplit, os.environ["ETCDCTL_ENDPOINTS"].split(","))
     ]
-    clients[0].kvstub = Once([client.kvstub for client in clients])
+    for stub in "kvstub", "leasestub", "clusterstub", "maintenancestub":
+        setattr(clients[0], stub, Once([getattr(client, stub) for client in clients]))
+    clients[0].watcher = etcd3.watch.Watcher(Watches(clients), timeout=PATIENCE_SECONDS)
     return clients[0]

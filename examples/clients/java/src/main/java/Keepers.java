@@ -1,3 +1,4 @@
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -12,14 +13,23 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.io.File;
+import java.net.URLEncoder;
+import java.time.Duration;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Connects jetcd to blindlog, so that each write is applied once. */
 public class Keepers implements ClientInterceptor {
-  static final Metadata.Key<String> ID =
-      Metadata.Key.of("blindlog-request-id", Metadata.ASCII_STRING_MARSHALLER);
+  // UNKNOWN is the code of some broken connections, but also of an election's answers, and of any
+  // through etcd's proxy.
+  static final Pattern PASSING_TEXT =
+      Pattern.compile("too many request|request timed out|etcdserver: no leader");
+  static final Pattern ANSWER_TEXT =
+      Pattern.compile("etcdserver:|election:|mutex:|\"leader\" field");
 
   /** Reads the variables that etcdctl does. */
   public static Client connect() throws Exception {
@@ -27,6 +37,11 @@ public class Keepers implements ClientInterceptor {
         .endpoints(System.getenv("ETCDCTL_ENDPOINTS").split(","))
         .sslContext(tls -> tls.trustManager(file("CACERT")).keyManager(file("CERT"), file("KEY")))
         .interceptor(new Keepers())
+        // With a limit, a write whose answer is larger would be applied and yet fail.
+        .maxInboundMessageSize(Integer.MAX_VALUE)
+        // Only pings tell a watch or a waiting lock that its keeper has frozen.
+        .keepaliveTime(Duration.ofSeconds(10))
+        .keepaliveTimeout(Duration.ofSeconds(5))
         .build();
   }
 
@@ -41,34 +56,60 @@ public class Keepers implements ClientInterceptor {
     return new UUID(high, random.getLeastSignificantBits());
   }
 
+  static Metadata.Key<String> key(String name) {
+    return Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER);
+  }
+
+  /** Repeats blindlog's metadata in the only field that `etcd grpc-proxy` forwards. */
+  static void addToken(Metadata headers) {
+    var fields =
+        headers.keys().stream()
+            .filter(name -> name.startsWith("blindlog-"))
+            .map(name -> name + "=" + URLEncoder.encode(headers.get(key(name)), UTF_8));
+    headers.put(key("token"), fields.collect(Collectors.joining("&")));
+  }
+
   @Override
   public <Q, A> ClientCall<Q, A> interceptCall(
       MethodDescriptor<Q, A> method, CallOptions options, Channel channel) {
     if (method.getType() != MethodDescriptor.MethodType.UNARY) {
       return channel.newCall(method, options);
     }
-    return new Once<>(() -> channel.newCall(method, options.withDeadlineAfter(10, SECONDS)));
+    // It may wait for days, and a try that ends gives up its place in the queue.
+    boolean waits = Set.of("Lock", "Campaign").contains(method.getBareMethodName());
+    return new Once<>(
+        () -> channel.newCall(method, waits ? options : options.withDeadlineAfter(10, SECONDS)),
+        waits);
   }
 
   /** Gives a call an id, and sends it until it is answered. Keepers ignore the id of a read. */
   static class Once<Q, A> extends ClientCall<Q, A> {
     final Supplier<ClientCall<Q, A>> newTry;
-    // An id is remembered for ten minutes, so the tries must end well before that.
-    final Deadline end = Deadline.after(5, MINUTES);
+    final boolean waits;
+    UUID id;
+    volatile Deadline end;
     Listener<A> caller;
     Metadata headers;
     Q request;
     volatile boolean isCancelled;
+    ClientCall<Q, A> call;
 
-    Once(Supplier<ClientCall<Q, A>> newTry) {
+    Once(Supplier<ClientCall<Q, A>> newTry, boolean waits) {
       this.newTry = newTry;
+      this.waits = waits;
+      takeNewId();
+    }
+
+    /** An id is remembered for ten minutes, so its tries must end well before that. */
+    void takeNewId() {
+      id = uuid7();
+      end = Deadline.after(5, MINUTES);
     }
 
     @Override
     public void start(Listener<A> caller, Metadata headers) {
       this.caller = caller;
       this.headers = headers;
-      headers.put(ID, uuid7().toString());
     }
 
     @Override
@@ -85,14 +126,27 @@ public class Keepers implements ClientInterceptor {
     public void request(int messages) {}
 
     @Override
-    public void cancel(String message, Throwable cause) {
+    public synchronized void cancel(String message, Throwable cause) {
       isCancelled = true;
+      if (call != null) {
+        call.cancel(message, cause);
+      }
     }
 
-    void send(long pauseMs) {
-      var call = newTry.get();
+    synchronized void send(long pauseMs) {
+      if (isCancelled) {
+        caller.onClose(Status.CANCELLED, new Metadata());
+        return;
+      }
+      if (waits && end.isExpired()) {
+        // The lease still finds its key in the queue.
+        takeNewId();
+      }
+      call = newTry.get();
       var copy = new Metadata();
       copy.merge(headers);
+      copy.put(key("blindlog-request-id"), id.toString());
+      addToken(copy);
       call.start(
           new Listener<>() {
             A answer;
@@ -109,7 +163,7 @@ public class Keepers implements ClientInterceptor {
               }
               if (!isPassing(status)) {
                 caller.onClose(status, trailers);
-              } else if (isCancelled || end.isExpired()) {
+              } else if (isCancelled || !waits && end.isExpired()) {
                 // With another code, the library might start over, with a new id.
                 var unknown = Status.ABORTED.withDescription("the outcome is unknown: " + status);
                 caller.onClose(unknown, trailers);
@@ -126,9 +180,11 @@ public class Keepers implements ClientInterceptor {
     }
 
     static boolean isPassing(Status status) {
+      var text = String.valueOf(status.getDescription());
       return switch (status.getCode()) {
-        case UNAVAILABLE, DEADLINE_EXCEEDED, CANCELLED, INTERNAL, UNKNOWN -> true;
-        default -> String.valueOf(status.getDescription()).contains("too many request");
+        case UNAVAILABLE, DEADLINE_EXCEEDED, CANCELLED, INTERNAL -> true;
+        case UNKNOWN -> PASSING_TEXT.matcher(text).find() || !ANSWER_TEXT.matcher(text).find();
+        default -> PASSING_TEXT.matcher(text).find();
       };
     }
   }

@@ -1,0 +1,20 @@
+import io.etcd.jetcd.ByteSequence;
+
+public class Feed {
+  public static void main(String[] arguments) {
+    try {
+      var client = Keepers.connect();
+      var key = ByteSequence.from(new byte[] {'k'});
+      client.getKVClient().put(key, key).get();
+      client.getLockClient().lock(key, 7).get();
+      var told =
+          client.getKVClient().get(key).handle((answer, error) -> "" + error).get()
+              + client.getElectionClient().leader(key).handle((answer, error) -> "" + error).get();
+      System.out.println(told);
+      System.exit(told.contains("permission denied") && told.contains("NoLeader") ? 0 : 1);
+    } catch (Exception error) {
+      error.printStackTrace();
+      System.exit(1);
+    }
+  }
+}

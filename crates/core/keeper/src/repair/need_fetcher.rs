@@ -77,3 +77,36 @@ impl NeedFetcher {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use dealing::ValueKey;
+    use paxos::Slot;
+
+    use super::*;
+
+    const VALUE_BYTES: u32 = 1 << 20;
+
+    fn value(index: u32) -> ValueRef {
+        let (address, key) = (Address { slot: Slot(1), index }, ValueKey::from_bytes(&[1; 32]));
+        ValueRef { address, key, len: VALUE_BYTES }
+    }
+
+    /// CO3. The range may have the small request's value too, or take all the memory.
+    #[test]
+    #[should_panic(expected = "waits behind the range")]
+    fn a_small_request_does_not_wait_for_the_values_of_a_large_range() {
+        for (range, small) in [(0..200, 1000), (0..200, 199), (0..600, 1000)] {
+            let (demand, mut urgent) = (Demand::default(), Urgent::<NeededValues>::default());
+            let _held = [demand.want(range.map(value)), demand.want([value(small)])];
+            let timing = Timing::for_election_timeout(Duration::from_millis(700));
+            let plan = Plan { threshold: 1, bytes_max: 32 << 20, timing, now: Duration::ZERO };
+            let offers = [1, 2].map(KeeperId);
+            let offers =
+                offers.map(|node| Offer { node, is_last_resort: false, idle_max: Duration::MAX });
+            let requests = urgent.poll(&demand, (&offers, &plan), false, |it| it.len as usize);
+            let mut asked = requests.iter().flat_map(|(_, request, _)| request.addresses.iter());
+            assert!(asked.any(|it| it.index == small), "value {small} waits behind the range");
+        }
+    }
+}

@@ -315,6 +315,22 @@ fn the_leaders_site_is_lost_while_its_neighbour_is_the_backup() {
     story.require_service("losing the leader's site");
 }
 
+/// K136. Two acceptors hold a slot that was secured locally and never acknowledged.
+#[test]
+#[should_panic(expected = "waited in vain for service after losing a site and one more acceptor")]
+fn the_leaders_site_and_one_more_acceptor_are_lost_while_its_neighbour_is_the_backup() {
+    let site = [0, 1].map(KeeperId);
+    let mut story = serving_with_a_site_of(&site);
+    assert!(site.contains(&story.leader()));
+    story.world.is_operator_away = true;
+    story.isolate(Node::Keeper(KeeperId(2)), story.world.cx.now + 300 * MS);
+    story.wait(200 * MS);
+    story.cut_the_leader_from(&[5, 6, 7].map(acceptor), 100 * MS);
+    story.put(0);
+    story.crash_for_good(&[Node::Keeper(site[0]), Node::Keeper(site[1]), acceptor(1), acceptor(2)]);
+    story.require_service("losing a site and one more acceptor");
+}
+
 /// One vote more would not make up for them.
 #[test]
 fn a_site_with_two_acceptors_is_lost_while_the_leaders_neighbour_is_the_backup() {

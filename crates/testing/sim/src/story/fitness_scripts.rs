@@ -169,6 +169,21 @@ fn a_hung_leader_that_hears_only_a_hung_standby_is_replaced() {
     story.require_service_beside(leader, &[]);
 }
 
+/// K135. Every keeper still reaches every acceptor.
+#[test]
+#[should_panic(expected = "the standbys have no leader")]
+fn a_leader_that_is_cut_off_from_both_standbys_is_replaced_once() {
+    let (mut story, [leader, ..]) = with_an_archive();
+    let ballot = story.last_ballot();
+    story.cut_off(leader);
+    story.wait(8 * SECOND);
+    assert_ne!(story.leader(), leader, "the standbys have no leader");
+    story.world.condemned.push(Node::Keeper(leader));
+    story.require_service("cutting off the leader");
+    story.wait(60 * SECOND);
+    assert_eq!(story.last_ballot(), ballot + 1);
+}
+
 #[test]
 fn the_lead_does_not_go_round_when_every_disk_hangs() {
     for (is_dead, elections_max) in [(true, 0), (false, 3)] {

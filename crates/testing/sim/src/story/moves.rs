@@ -117,6 +117,29 @@ fn a_keeper_that_missed_a_move_does_not_take_it_back_when_it_leads() {
     }
 }
 
+/// TA5. Keepers outside the shard go on calling the former leader until they next ask who leads.
+#[test]
+#[should_panic(expected = "it left with a call unanswered")]
+fn a_leader_that_is_moved_away_answers_every_call_before_it_leaves() {
+    let mut story = pool();
+    let leaver = story.leader();
+    let index = usize::from(leaver.0);
+    story.world.replace(Node::Keeper(leaver), keeper(3));
+    story.step_until(|story| story.world.keepers[index].ballot().is_none());
+    let (until, mut called_at) = (story.world.cx.now + 100 * MS, Duration::ZERO);
+    story.world.keepers[index].longest_wait = Duration::ZERO;
+    while story.world.cx.now < until {
+        called_at = story.world.cx.now;
+        [true, false].into_iter().for_each(|is_write| story.world.call(index, is_write));
+        story.wait(5 * MS);
+    }
+    story.step_until(|story| !story.world.cx.is_seated(Node::Keeper(leaver)));
+    let host = &story.world.keepers[index];
+    let has_answered = host.served.iter().all(|&at| at >= called_at);
+    assert!(has_answered && host.longest_wait < 1000 * MS, "it left with a call unanswered");
+    assert!(story.world.cx.now < until + 1500 * MS, "it stayed until it was overdue");
+}
+
 #[test]
 fn any_two_machines_may_crash_at_any_step_of_an_acceptors_move() {
     let machines = Vec::from_iter((0..3).map(keeper).chain((1..=8).map(acceptor)));

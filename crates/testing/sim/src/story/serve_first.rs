@@ -11,9 +11,11 @@ use super::Story;
 use super::scripts::{MS, acceptor, calm};
 use super::value_scripts::value_files;
 use crate::context::Node;
+use crate::network::Uplink;
 use crate::oracle::Operation;
 
 const ARCHIVED: u8 = 120;
+const LARGE_BYTES: usize = 200_000;
 const KEEPERS: [KeeperId; 3] = [KeeperId(0), KeeperId(1), KeeperId(2)];
 
 /// A read is of all records, so each standby needs every value that the leader must rebuild.
@@ -44,6 +46,30 @@ fn a_leader_without_values_catches_up_an_acceptor_that_it_needs() {
     story.require_service("losing both sites beside an acceptor that lags");
     let status = story.world.keepers[usize::from(story.leader().0)].status(&story.world.cx);
     assert!(status.unwrap().lag.values >= 20, "the acceptor waited for the refill");
+}
+
+/// K15. The one value that it lacks is the last in the order of the refill.
+#[test]
+#[should_panic(expected = "clients waited for the refill")]
+fn a_leader_without_values_first_fills_the_gap_of_an_acceptor_that_it_needs() {
+    let mut story = with_large_values(tuning(), 60);
+    story.world.kill(acceptor(3));
+    story.put(ARCHIVED);
+    story.trim();
+    story.wait(1000 * MS);
+    story.crash_for_good(&[1, 2].map(acceptor));
+    story.replace_keepers_by_one_on_a_thin_link();
+    story.world.start(acceptor(3));
+    story.require_service_before_the_refill(60);
+}
+
+/// CO2.
+#[test]
+#[should_panic(expected = "clients waited for the refill")]
+fn a_log_of_a_few_large_slots_is_served_before_its_values_are_back() {
+    let mut story = with_large_values(Tuning::default(), 30);
+    story.replace_keepers_by_one_on_a_thin_link();
+    story.require_service_before_the_refill(30);
 }
 
 /// By answering no later round, they make each request seem to be still on its way to them.
@@ -115,6 +141,14 @@ fn with_an_archive() -> Story {
     story
 }
 
+fn with_large_values(tuning: Tuning, count: u8) -> Story {
+    let mut story = calm(tuning, |scenario| scenario.is_only_shard = true);
+    story.require_service("the first start");
+    (0..count).for_each(|key| story.require_write(Operation::Put { key, bytes: LARGE_BYTES }));
+    story.wait(1000 * MS);
+    story
+}
+
 /// It is the only keeper, and has lost the values of the first keys. Also returns its index.
 fn with_a_leader_that_is_sent_no_value() -> (Story, usize) {
     let mut story = with_an_archive();
@@ -133,6 +167,26 @@ impl Story {
             self.slow_the_census(id);
             self.world.start(Node::Keeper(id));
         }
+    }
+
+    fn replace_keepers_by_one_on_a_thin_link(&mut self) {
+        let [fresh, lost @ ..] = KEEPERS.map(Node::Keeper);
+        self.crash_for_good(&lost);
+        self.world.kill(fresh);
+        self.world.keepers[0].wipe();
+        self.world.cx.oracle.votes.keeper_forgot();
+        let link = Uplink { per_byte: Duration::from_nanos(300), ..Uplink::default() };
+        self.world.cx.network.downlinks.insert(fresh, link);
+        self.world.start(fresh);
+    }
+
+    /// That keeper must save a put before its link has carried two thirds of the `count` large values.
+    fn require_service_before_the_refill(&mut self, count: usize) {
+        self.require("a leader", |world| world.leader().is_some());
+        self.require_write(Operation::Put { key: ARCHIVED + 1, bytes: 300 });
+        let carried = self.world.cx.network.downlinks[&Node::Keeper(KEEPERS[0])].carried_bytes;
+        let all = count * LARGE_BYTES;
+        assert!(carried < all * 2 / 3, "clients waited for the refill: {carried} of {all} bytes");
     }
 
     /// The other keepers stay down, so it leads again.

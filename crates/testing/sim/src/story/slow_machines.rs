@@ -227,6 +227,27 @@ fn a_leader_whose_call_for_a_test_never_arrives_is_replaced() {
     assert!(story.world.leader().is_some_and(|id| id != leader));
 }
 
+/// K150. The heir is sent no old value, so it stays short of a few.
+#[test]
+#[should_panic(expected = "an election with CappedLink")]
+fn the_lead_does_not_go_back_to_a_capped_keeper_for_its_values() {
+    let mut story = busy();
+    let [leader, heir, third] = story.keepers();
+    story.crash_for_good(&[Node::Keeper(third)]);
+    story.world.cx.scenario.workload.read_share = 0.0;
+    for key in 100..140 {
+        let put = Operation::Put { key, bytes: 8000 };
+        story.world.keepers[usize::from(leader.0)].call(Some(put), &mut story.world.cx);
+    }
+    story.wait(SECOND);
+    story.trim();
+    story.refill_for_ever(heir);
+    story.wait(5 * SECOND);
+    story.afflict([Node::Keeper(leader)], CappedLink);
+    story.require("an heir", |world| world.leader().is_some_and(|id| id != leader));
+    story.require_no_election(10 * SECOND, CappedLink);
+}
+
 #[test]
 fn stalled_heartbeats_on_equally_capped_links_unseat_nobody() {
     let mut story = busy();

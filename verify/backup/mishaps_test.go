@@ -182,3 +182,41 @@ func TestFullBeginsAgainInTheMiddleOfACopy(t *testing.T) {
 	}
 	v.verify().succeeds("10 records")
 }
+
+func TestABackupFromAnOldFolderHasTheCommittedConfiguration(t *testing.T) {
+	t.Parallel()
+	s, v := startSite(t, cluster.Options{}), newVault(t)
+	text, err := os.ReadFile(s.Config())
+	old := filepath.Join(s.Dir, "old.toml")
+	const ward = "\n[[client]]\nname = \"ward\"\nread = [\"patient/\"]\n"
+	must(t, errors.Join(err, os.WriteFile(old, text, 0o600), os.WriteFile(s.Config(), append(text, ward...), 0o600)))
+	s.run("apply").succeeds("")
+	v.command([]string{"backup", "--config", old, "--to", v.place}).succeeds(upToDate)
+	v.command([]string{"backup", "--show-config", "--to", v.place}).succeeds(`name = "ward"`)
+}
+
+func TestAFollowerGoesOnAfterALoadIsAbandoned(t *testing.T) {
+	t.Parallel()
+	s, broken, v := startSite(t, cluster.Options{}), newVault(t), newVault(t)
+	s.admit(0, 30)
+	broken.backUp(s).succeeds(upToDate)
+	earlier, _ := broken.files()
+	s.records("patient/0/")
+	broken.backUp(s).succeeds(upToDate)
+	// The second run has only a page of the audit trail, which a restore needs after all records.
+	all, _ := broken.files()
+	for path := range all {
+		if earlier[path] == nil && strings.Contains(path, "/packs/") {
+			must(t, os.Remove(path))
+		}
+	}
+	s.loseAllData()
+	v.backUp(s, "--follow").says("Following")
+	broken.restore(s).fails("is missing")
+	// The follower samples five times a second.
+	time.Sleep(time.Second)
+	s.run("import", "--abandon").succeeds("")
+	s.admit(0, 1)
+	s.awaitBackupOf(time.Now())
+	v.verify().succeeds("10 records")
+}

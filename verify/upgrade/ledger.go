@@ -81,46 +81,19 @@ func (l *Ledger) Check(s *Site, keepers ...string) error {
 	return nil
 }
 
-// CheckSalvaged is Check for a cluster that has just been recovered. It must have each record as it was
-// last left, and answer every revision of the lost cluster as compacted.
+// CheckSalvaged is Check for a cluster that has just been recovered, and has leapt from the last salvaged
+// revision to a new one with the same records. The ledger goes on from there.
 func (l *Ledger) CheckSalvaged(s *Site, keeper string) error {
-	read, err := ReadAll(s, keeper)
+	salvaged, err := readAll(s, keeper, l.Read)
 	if err != nil {
 		return err
 	}
+	present, err := ReadAll(s, keeper)
 	for _, partition := range Partitions {
-		now, records, unanswered, isInDoubt := read[partition], map[string]Change{}, map[Change]bool{}, map[string]bool{}
-		changes := slices.Concat(l.Read[partition].Changes, l.Written)
-		slices.SortStableFunc(changes, byRevisionAndKey)
-		for _, change := range changes {
-			switch last := records[change.Key]; {
-			case !strings.HasPrefix(change.Key, partition):
-			case change.Revision >= now.Oldest:
-				return fmt.Errorf("the revision of %+v can still be read", change)
-			case change.Revision == 0:
-				unanswered[change], isInDoubt[change.Key] = true, true
-			case change.Value == "":
-				delete(records, change.Key)
-			default:
-				change.Version, change.Created = cmp.Or(change.Version, last.Version+1), cmp.Or(change.Created, last.Created, change.Revision)
-				records[change.Key] = change
-			}
-		}
-		for _, found := range now.Changes {
-			right := records[found.Key]
-			if found != right && !(isInDoubt[found.Key] && found.Value == right.Value) && !unanswered[Change{Key: found.Key, Value: found.Value}] {
-				return fmt.Errorf("%+v stands where %+v stood", found, right)
-			}
-			delete(records, found.Key)
-		}
-		for key, lost := range records {
-			if !unanswered[Change{Key: key}] {
-				return fmt.Errorf("%+v is lost", lost)
-			}
-		}
+		err = errors.Join(err, l.explain(partition, salvaged[partition]))
 	}
-	l.Read, l.Written = read, nil
-	return nil
+	l.Read, l.Written = present, nil
+	return err
 }
 
 func (l *Ledger) explain(partition string, now History) error {
@@ -161,7 +134,10 @@ func (l *Ledger) explain(partition string, now History) error {
 }
 
 // ReadAll reads each partition at each revision, and requires a watch to tell the same story.
-func ReadAll(s *Site, keeper string) (map[string]History, error) {
+func ReadAll(s *Site, keeper string) (map[string]History, error) { return readAll(s, keeper, nil) }
+
+// Given what was read of a `lost` cluster, it reads what `recover` has salvaged, which cannot be watched.
+func readAll(s *Site, keeper string, lost map[string]History) (map[string]History, error) {
 	client, err := s.Client("client", keeper)
 	if err != nil {
 		return nil, err
@@ -173,7 +149,7 @@ func ReadAll(s *Site, keeper string) (map[string]History, error) {
 	histories := make([]History, len(Partitions))
 	for i, partition := range Partitions {
 		group.Go(func() (err error) {
-			if histories[i], err = readHistory(ctx, client, partition); err == nil {
+			if histories[i], err = readHistory(ctx, client, partition, lost[partition].Newest); err == nil && lost == nil {
 				err = histories[i].watch(ctx, client, partition)
 			}
 			if err != nil {
@@ -190,7 +166,8 @@ func ReadAll(s *Site, keeper string) (map[string]History, error) {
 	return read, err
 }
 
-func readHistory(ctx context.Context, client *clientv3.Client, partition string) (h History, err error) {
+// Unless `kept` is zero, it ends before the first leap after that revision.
+func readHistory(ctx context.Context, client *clientv3.Client, partition string, kept int64) (h History, err error) {
 	at := func(revision int64, options ...clientv3.OpOption) (response *clientv3.GetResponse, err error) {
 		err = Persist(ctx, func() error {
 			response, err = client.Get(ctx, partition, append(options, clientv3.WithPrefix(), clientv3.WithRev(revision))...)
@@ -203,6 +180,12 @@ func readHistory(ctx context.Context, client *clientv3.Client, partition string)
 		return h, err
 	}
 	h.Newest = present.Header.Revision
+	if kept > 0 {
+		h.Newest = kept + int64(sort.Search(1<<30, func(i int) bool {
+			_, err := at(kept+int64(i)+1, clientv3.WithCountOnly())
+			return errors.Is(err, rpctypes.ErrCompacted)
+		}))
+	}
 	h.Oldest = 1 + int64(sort.Search(int(h.Newest), func(i int) bool {
 		_, err := at(int64(i)+1, clientv3.WithCountOnly())
 		return !errors.Is(err, rpctypes.ErrCompacted)

@@ -64,7 +64,7 @@ pub use range::{Budget, is_filtered, is_in_order, names_a_revision};
 pub use rejection::{Failure, Rejection, decode_reply};
 pub use request::{Request, ResponseLimit, Span, WRITE_RESPONSE_BYTES_MAX};
 pub use rows::KEY_BYTES_MAX;
-pub use salvage::go_on_from;
+pub use salvage::{LEAP_END_MIN, leap_over};
 pub use sealing::Sealing;
 pub use shard_key::shard_key;
 pub use sweep::Retention;

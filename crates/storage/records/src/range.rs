@@ -191,11 +191,16 @@ impl<V: View> Reading<'_, V> {
         Ok(revision)
     }
 
-    pub fn check_revision(&self, revision: i64) -> Result<(), Rejection> {
+    pub fn check_revision(&self, revision: i64) -> Result<(), Failure> {
         if revision > self.counters.revision {
-            Err(Rejection::FutureRevision)
-        } else if revision < self.counters.compacted {
-            Err(Rejection::Compacted)
+            Err(Rejection::FutureRevision.into())
+        } else if revision < self.counters.compacted
+            || revision < self.counters.revision
+                && crate::salvage::leaps(self.view, &self.counters)?
+                    .iter()
+                    .any(|it| it.contains(&revision))
+        {
+            Err(Rejection::Compacted.into())
         } else {
             Ok(())
         }

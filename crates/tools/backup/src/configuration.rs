@@ -1,13 +1,70 @@
-//! Each generation has the administrator's `cluster.toml`, so that the layout, tuning and rights
-//! outlive that folder. The file holds no key.
+//! Each generation has the latest `cluster.toml`, so that the layout, tuning and rights
+//! outlive the administrator's folder. The file holds no key.
+
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use config::Cluster;
+use keeper_server::admin;
+use tokio::sync::watch;
 use transfer::KeyValue;
 
 use crate::pack::{Contents, Pack, Row};
 use crate::selection::fingerprint;
 use crate::{Archive, Entry, Plan, Say};
+
+const FETCH_INTERVAL: Duration = Duration::from_secs(5);
+const FETCH_PATIENCE: Duration = Duration::from_secs(5);
+
+/// The writer's own file, unless another administrator has committed a later version.
+#[derive(Clone)]
+pub struct LatestConfiguration {
+    /// The last that was valid.
+    pub file: Cluster,
+    /// Its version and text.
+    committed: watch::Sender<(u64, String)>,
+}
+
+impl LatestConfiguration {
+    pub fn new(file: &Cluster) -> Self {
+        Self { file: file.clone(), committed: watch::Sender::default() }
+    }
+
+    pub fn text(&self) -> String {
+        let (version, text) = &*self.committed.borrow();
+        if *version > self.file.version { text } else { self.file.text() }.to_owned()
+    }
+
+    /// An editor may be saving the file just now, so one that is not valid is passed over.
+    pub async fn reread(&mut self) {
+        if let Ok(text) = tokio::fs::read_to_string(self.file.path()).await
+            && text != self.file.text()
+            && let Ok(file) = Cluster::parse(&text, self.file.path())
+            && file.id == self.file.id
+        {
+            self.file = file;
+        }
+    }
+
+    pub async fn fetch(&self) -> Result<()> {
+        let fetched = admin::fetch(&self.file, FETCH_PATIENCE).await?;
+        self.committed
+            .send_modify(|it| *it = std::mem::take(it).max((fetched.version, fetched.text)));
+        Ok(())
+    }
+
+    pub fn keep_fetching(&self) -> impl Future<Output = Result<()>> + use<> {
+        let mut latest = self.clone();
+        async move {
+            loop {
+                // The followers report an outage, and each run ends with a fetch of its own.
+                _ = latest.fetch().await;
+                tokio::time::sleep(FETCH_INTERVAL).await;
+                latest.reread().await;
+            }
+        }
+    }
+}
 
 impl Archive {
     /// Stores `text`, unless it is the last that the draft's generation has.

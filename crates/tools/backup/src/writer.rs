@@ -3,7 +3,6 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +20,7 @@ use transfer::{Erasures, OtherHistory, Source, flush_trail};
 
 use crate::chain::End;
 use crate::clock::{Clock, READINGS};
+use crate::configuration::LatestConfiguration;
 use crate::entry::Id;
 use crate::follower::{Follower, Loaded, Step};
 use crate::lineage::Lineage;
@@ -67,9 +67,7 @@ struct Writer {
     archive: Archive,
     options: Options,
     cluster: u64,
-    config: PathBuf,
-    /// The last that was valid.
-    config_text: String,
+    config: LatestConfiguration,
     /// By shard.
     sources: Vec<Source>,
     lineages: Arc<[Lineage]>,
@@ -119,8 +117,7 @@ pub async fn back_up(
         archive,
         options,
         cluster: cluster.id.0,
-        config: cluster.path().to_owned(),
-        config_text: cluster.text().to_owned(),
+        config: LatestConfiguration::new(cluster),
         sources: Vec::new(),
         lineages: Arc::default(),
         id: rand::random(),
@@ -174,11 +171,15 @@ impl Writer {
 
     async fn run(&mut self) -> Result<()> {
         // Keepers may have been replaced since the last try, or the certificate renewed.
-        let cluster = Cluster::load(&self.config)?;
+        let cluster = Cluster::load(self.config.file.path())?;
         self.sources = Source::of_each_shard(&cluster)?;
         self.begin().await?;
         flush_trail(&cluster, self.options.say).await;
-        let mut chores = (spawn(self.keep_noting()).boxed(), spawn(self.keep_pruning()));
+        let mut chores = (
+            spawn(self.keep_noting()).boxed(),
+            spawn(self.keep_pruning()),
+            spawn(self.config.keep_fetching()),
+        );
         let is_done = loop {
             let turn = tokio::select! {
                 turn = self.follow(&cluster) => turn?,
@@ -365,6 +366,11 @@ impl Writer {
                 () = &mut stopped => return Ok(Turn::Interrupted),
             }
         }
+        if let Err(error) = self.config.fetch().await {
+            say(format!(
+                "The backup's cluster.toml may be older than the committed one: {error:#}."
+            ));
+        }
         self.commit().await?;
         let patience = if self.is_whole { LAST_CHECK_TIME } else { Duration::MAX };
         if let Ok(checked) = timeout(patience, self.check_after(Duration::ZERO)).await
@@ -427,15 +433,9 @@ impl Writer {
             Some(keep) => self.draft.forget_before(self.draft.written.min(Time::now()) - keep),
             None => false,
         };
-        // An editor may be saving it just now.
-        if let Ok(text) = tokio::fs::read_to_string(&self.config).await
-            && text != self.config_text
-            && Cluster::parse(&text, &self.config).is_ok_and(|it| it.id.0 == self.cluster)
-        {
-            self.config_text = text;
-        }
+        self.config.reread().await;
         Lineage::save(&self.lineages, &mut self.draft);
-        self.archive.save_configuration(&self.config_text, &mut self.draft).await?;
+        self.archive.save_configuration(&self.config.text(), &mut self.draft).await?;
         self.archive.save_erasures(&self.erasures, &mut self.draft).await?;
         self.archive.append(&self.draft).await?;
         self.move_on();

@@ -18,7 +18,7 @@ use futures_util::{Stream, TryStreamExt};
 use parking_lot::Mutex;
 use paxos::ShardId;
 use records::leases::HOME;
-use records::{LOAD_ROWS_MAX, Rejection, SEPARATORS_MAX, WRITE_BYTES_MAX};
+use records::{LEAP_END_MIN, LOAD_ROWS_MAX, Rejection, SEPARATORS_MAX, WRITE_BYTES_MAX};
 use tokio::sync::Semaphore;
 
 use crate::rows::read_ahead;
@@ -34,15 +34,13 @@ const TRAIL_STEPS_AT_ONCE: usize = 8;
 const KNOWN_BRANCHES_MAX: usize = 1 << 18;
 const READ_AHEAD_BYTES: usize = 8 << 20;
 const ERASURES_PER_STEP: usize = STEP_BYTES / records::ERASED_PREFIX_BYTES_MAX;
-/// Ten months at 40,000 writes a second.
-const LEAP_WITHOUT_CLOCK: i64 = 1 << 40;
 
 /// The revision from which a cluster goes on after another was lost, of which `known` is the highest
 /// revision that is left. It is the time in microseconds, and no shard writes a million times a
 /// second. So it is also past those of any cluster that was made from the same remains before.
 pub fn unused_revision(known: i64) -> i64 {
     let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64;
-    if now > known.max(LEAP_WITHOUT_CLOCK) { now } else { known + LEAP_WITHOUT_CLOCK }
+    if now > known.max(LEAP_END_MIN) { now } else { known + LEAP_END_MIN }
 }
 
 pub struct Load {

@@ -100,7 +100,19 @@ impl Source {
 
     /// The first that can be read.
     pub async fn oldest_revision(&self) -> Result<i64> {
-        self.first_readable(0, self.revision().await?, Bytes::new()).await
+        let (newest, mut distance) = (self.revision().await?, 1);
+        let mut oldest = self.first_readable(0, newest, Bytes::new()).await?;
+        // It may lie before a leap that `recover` made, which is longer than the history before it.
+        while newest >= records::LEAP_END_MIN && distance < newest - oldest {
+            match self.header(ZERO, oldest + distance).await {
+                Err(error) if is_compacted(&error) => {
+                    oldest = self.first_readable(oldest + distance, newest, Bytes::new()).await?;
+                    distance = 1;
+                }
+                found => distance = found.map(|_| distance.saturating_mul(2))?,
+            }
+        }
+        Ok(oldest)
     }
 
     /// The last revision of the large delete whose pieces begin at `revision`, or of a later one.

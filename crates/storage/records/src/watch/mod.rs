@@ -353,6 +353,11 @@ fn first_revision(
     watch: &WatchCreateRequest,
 ) -> Result<i64, Error> {
     let Counters { compacted, swept, .. } = *counters;
+    if let Some(leap) =
+        crate::salvage::leaps(view, counters)?.pop().filter(|it| it.end >= compacted)
+    {
+        return Ok(leap.end);
+    }
     if watch.start_revision > compacted || swept.revision < compacted {
         return Ok(compacted);
     }

@@ -28,3 +28,11 @@ fn the_first_log_id_and_the_last_times_are_kept() {
     assert_eq!(note(&mut rig, [10, 0, 0]), [7, 200, 300]);
     assert_eq!(rig.revision(), 1);
 }
+
+#[test]
+fn a_salvaged_store_has_no_backup() {
+    let mut rig = Rig::new(FOREVER);
+    note(&mut rig, [7, 100, 900]);
+    rig.execute(vec![records::leap_over(2..records::LEAP_END_MIN)]).remove(0).unwrap();
+    assert_eq!(note(&mut rig, [8, 0, 0]), [8, 0, 0]);
+}

@@ -300,3 +300,16 @@ fn inherited_erasures_come_with_the_finish_and_go_with_the_load() {
     });
     assert_eq!(holds, [true, false, true]);
 }
+
+/// Open bug K164.
+#[test]
+#[should_panic(expected = "the pages of a cleared load stay")]
+fn clearing_a_load_removes_its_audit_pages() {
+    let (mut rig, mut page) = (Rig::new(FOREVER), Vec::new());
+    trail::Page::command("keeper", 1, &[], &mut page);
+    take(&mut rig, 1, begin(0)).unwrap();
+    take(&mut rig, 1, Step::Trail(LoadTrail { pages: vec![page.into()] })).unwrap();
+    while take(&mut rig, 1, Step::Clear(true)).unwrap().phase() != Phase::Cleared {}
+    let (bytes, _) = trail::Ledger::reach(&rig.reader.snapshot()).unwrap();
+    assert_eq!(bytes, 0, "the pages of a cleared load stay");
+}

@@ -113,6 +113,8 @@ fn salvage_a_trimmed_log(sharing: &str) {
     let (after, lost_revision) = (everything(&new), before.0.as_i64().unwrap() + 1_000_000_000);
     assert_eq!(after.1, before.1);
     assert_refused(new.etcdctl(&format!("get cold --rev {lost_revision}")), "compacted");
+    assert!(new.etcdctl(&format!("get cold --rev {}", before.0)).unwrap().contains("untouched"));
+    assert_refused(new.etcdctl(&format!("watch cold --rev {lost_revision}")), "compacted");
     new.etcdctl("put after salvage").unwrap();
     let before = everything(&new);
     dev.stop(Signal::TERM);

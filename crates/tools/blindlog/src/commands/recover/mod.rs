@@ -272,7 +272,7 @@ fn salvage(
         fragments.complain(complaints);
         salvaged.losses = Losses::list(&store, list)?;
         salvaged.losses.remove_from(&mut store)?;
-        store.leave_old_revisions()?;
+        store.leave_old_revisions(salvaged.revision)?;
         branches.add_above_keys_of(&store, cluster)?;
         let dealing = store.dealing();
         return Ok((salvaged, (store.finish()?, dealing)));
@@ -381,7 +381,7 @@ fn verdict(salvaged: &Salvaged, remains: &Remains, lost: &Cluster) -> String {
     lines.push(format!(
         "Cannot vouch for any write after revision {revision}. {condition} and yet be missing. \
          Clients that hold a later revision must save again. The new cluster uses none of the old \
-         numbers, and has no history."
+         numbers, and watchers must list their keys again."
     ));
     lines.join("\n")
 }

@@ -168,12 +168,12 @@ impl<'a> NewStore<'a> {
         }
     }
 
-    /// Clients may hold revisions of the lost cluster that are later than any which was salvaged.
-    pub fn leave_old_revisions(&mut self) -> Result<()> {
+    /// Clients may hold revisions of the lost cluster that are later than the last `salvaged`.
+    pub fn leave_old_revisions(&mut self, salvaged: i64) -> Result<()> {
         // A large delete that is under way ends first.
         self.execute(std::iter::empty(), ALL_HISTORY)?;
         let revision = transfer::unused_revision(records::revision(&self.reader().snapshot())?);
-        self.execute(std::iter::once(Ok(records::go_on_from(revision))), ALL_HISTORY)
+        self.execute(std::iter::once(Ok(records::leap_over(salvaged + 1..revision))), ALL_HISTORY)
     }
 
     /// Opens the folder again as its keeper will, and fails unless it is whole. Returns its end.

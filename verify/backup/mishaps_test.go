@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -152,10 +155,10 @@ func TestABackupThatWasPutBackOrSwappedIsNotRestored(t *testing.T) {
 func TestARestoreAsksBeforeItDropsAnyOfTheAuditTrail(t *testing.T) {
 	t.Parallel()
 	s, v := startSite(t, cluster.Options{Tuning: map[string]any{"audit_bytes": 1 << 30}}), newVault(t)
-	for range 15 {
+	for range 80 {
 		var reads []clientv3.Op
 		for range 100 {
-			reads = append(reads, clientv3.OpGet(string(put("", 1000).ValueBytes())))
+			reads = append(reads, clientv3.OpGet(string(put("", 200).ValueBytes())))
 		}
 		s.do(reads...)
 	}
@@ -219,4 +222,47 @@ func TestAFollowerGoesOnAfterALoadIsAbandoned(t *testing.T) {
 	s.admit(0, 1)
 	s.awaitBackupOf(time.Now())
 	v.verify().succeeds("10 records")
+}
+
+func TestARestoreThatIsRunAgainLeavesOutWhatWasErasedMeanwhile(t *testing.T) {
+	t.Parallel()
+	s, next, v := startSite(t, cluster.Options{}), startSite(t, cluster.Options{}), newVault(t)
+	s.admit(0, 3)
+	v.backUp(s).succeeds(upToDate)
+	s.admit(1, 2)
+	at := quietMoment()
+	v.backUp(s).succeeds(upToDate)
+	// The largest pack is the full copy, whose values are read after the changes.
+	files, _ := v.files()
+	largest := slices.MaxFunc(slices.Collect(maps.Keys(files)), func(a, b string) int { return len(files[a]) - len(files[b]) })
+	files[largest][len(files[largest])-20] ^= 1
+	must(t, os.WriteFile(largest, files[largest], 0o600))
+	v.restore(next, "--at", at).fails("the restore is unfinished")
+	files[largest][len(files[largest])-20] ^= 1
+	must(t, os.WriteFile(largest, files[largest], 0o600))
+
+	s.run("erase", "--prefix=patient/1/", "--yes", "--no-wait").succeeds("Erased")
+	v.backUp(s).succeeds(upToDate)
+	v.restore(next, "--at", at).succeeds("Removing the unfinished")
+	requireSame(t, next.records(""), s.records(""), true)
+	next.run("erase", "--status").succeeds(`"patient/1/"`)
+}
+
+func TestAnErasureStopsARestoreOfItsPrefix(t *testing.T) {
+	t.Parallel()
+	s, v := startSite(t, cluster.Options{}), newVault(t)
+	s.admit(0, 3)
+	v.backUp(s).succeeds(upToDate)
+	s.do(put("patient/0/0", 10), clientv3.OpDelete("patient/1/", clientv3.WithPrefix()))
+	// `script` gives it a terminal, so that it waits at its question.
+	answer := filepath.Join(t.TempDir(), "answer")
+	must(t, syscall.Mkfifo(answer, 0o600))
+	command := fmt.Sprint(cluster.Binary(), " restore --prefix=patient/ --config ", s.Config(), " --from ", v.place, " --key-file ", v.key)
+	restore := launch(t, nil, "sh", "-c", `exec script -qec "$1" /dev/null 0<>"$2"`, "sh", command, answer)
+	restore.says("Type yes")
+	s.run("erase", "--prefix=patient/1/", "--yes", "--no-wait").succeeds("Erased")
+	right := s.records("")
+	must(t, os.WriteFile(answer, []byte("yes\n"), 0o600))
+	restore.fails("an erasure has begun")
+	requireSame(t, s.records(""), right, true)
 }

@@ -197,6 +197,20 @@ func TestAStreamThatIsReadSlowly(t *testing.T) {
 	})
 }
 
+// Such a keeper hears of no erasure and no revocation.
+func TestAStreamEndsAtAKeeperThatIsCutOff(t *testing.T) {
+	c := cluster.ForTest(t, cluster.Options{})
+	client := connect(t, c, c.Keepers()[0])
+	load(t, client, 8000, mixed)
+	chunks := open(t, client, "p", v3.WithPrefix())
+	first := <-chunks
+	must(t, first.Err())
+	c.Isolate(c.Keepers()[:1])
+	if _, err := whole(t, chunks); err == nil {
+		t.Fatal("it sent all of the stream")
+	}
+}
+
 func allowReading(t *testing.T, c *cluster.Cluster, prefix string) {
 	var config map[string]any
 	text, err := os.ReadFile(c.Config())

@@ -1,13 +1,15 @@
 //! etcd 3.7's RangeStream: a range of any size, at one revision, in chunks.
 //!
-//! Only the first chunk of a shard waits for a confirmed read. Each later one comes from a fresh
-//! snapshot, at the first one's revision, so a slow client keeps no garbage on the disk. As in etcd,
-//! the stream fails if that revision is compacted. One chunk is read while the one before is sent.
+//! Each chunk waits for a confirmed read, so that it obeys every erasure and revocation before it. It
+//! comes from a fresh snapshot, at the first one's revision, so a slow client keeps no garbage on the
+//! disk. As in etcd, the stream fails if that revision is compacted. One chunk is read while the one
+//! before is sent.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use etcd_proto::range_request::SortOrder;
@@ -16,7 +18,7 @@ use futures_util::future::{Either, select};
 use h2::RecvStream;
 use paxos::ShardId;
 use records::{Chunk, Rejection, Request};
-use store::Reader;
+use tokio::time::{Instant, sleep};
 use tonic::Status;
 use trail::{Action, Ending, Keys, Touch};
 
@@ -31,13 +33,15 @@ use crate::remote::{Question, Size};
 use crate::rights::Need;
 use crate::{Api, errors, metering};
 
+/// A stream that has begun outlasts an election, or a keeper's starting over.
+const OUTAGE: Duration = Duration::from_secs(5);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
 /// Where a stream has got to in one shard.
 struct Cursor {
     shard: ShardId,
     /// For the next chunk.
     range: RangeRequest,
-    /// The store that a read was confirmed in, if this keeper has one.
-    store: Option<Reader>,
     /// What is yet to be sent of the last chunk. Its revision is the first chunk's.
     chunk: Chunk,
 }
@@ -208,7 +212,7 @@ impl<'a> Stream<'a> {
     }
 
     async fn add_cursor(&mut self, shard: ShardId, range: RangeRequest) -> Outcome<()> {
-        let mut cursor = Cursor { shard, range, store: None, chunk: Chunk::default() };
+        let mut cursor = Cursor { shard, range, chunk: Chunk::default() };
         loop {
             match cursor.advance(self.api, self.quota, self.room.is_some()).await? {
                 Err(Rejection::Deleting) => self.api.pause_for_deletion().await?,
@@ -298,8 +302,9 @@ impl Cursor {
     async fn advance(&mut self, api: &Api, quota: &ConnectionQuota, has_room: bool) -> Outcome<()> {
         let room = quota.chunks.wait(CHUNK.response_bytes).await;
         let mut read = self.read_whole(api, quota).await;
-        // The keeper has started over, or is catching up. A new confirmation waits for it, or leaves it out.
-        if read.is_err() && self.store.take().is_some() {
+        let (has_begun, failed_at) = (self.chunk.next.is_some(), Instant::now());
+        while read.is_err() && has_begun && failed_at.elapsed() < OUTAGE {
+            sleep(RETRY_PAUSE).await;
             read = self.read_whole(api, quota).await;
         }
         let chunk = read?.and_then(|it| Chunk::open(if has_room { it } else { holding(it, room) }));
@@ -328,20 +333,13 @@ impl Cursor {
 
     async fn read(&mut self, api: &Api, quota: &ConnectionQuota) -> Outcome<Bytes> {
         let request = Request::Range(self.range.clone());
-        let store = match (&self.store, self.shard) {
-            (Some(store), _) => store,
-            (None, shard) => match api.host.read(shard).await {
-                Some(snapshot) => {
-                    self.store.insert(snapshot.map_err(errors::refused)?.into_reader())
-                }
-                None => {
-                    let question = Question::Read { size: Size::Chunk, request: request.encode() };
-                    return api.ask(shard, quota.client, question).await;
-                }
-            },
+        let Some(confirmed) = api.host.read(self.shard).await else {
+            let question = Question::Read { size: Size::Chunk, request: request.encode() };
+            return api.ask(self.shard, quota.client, question).await;
         };
+        let store = confirmed.map_err(errors::refused)?.into_reader();
         let thread = api.quota.short_threads.room(quota.client).wait(1).await;
-        let (snapshot, guard) = (api.snapshot_of(store).await?, ReadGuard::new());
+        let (snapshot, guard) = (api.snapshot_of(&store).await?, ReadGuard::new());
         let progress = Some(guard.progress());
         let read = api.readers.run(move || {
             let _thread = thread;

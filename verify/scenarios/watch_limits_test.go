@@ -109,6 +109,9 @@ func TestARevisionOfOver48MiBIsToldOnlyByAMemberOfItsShard(t *testing.T) {
 	if len(told.Events) != 0 || !strings.Contains(told.CancelReason, "one revision's events are too large to send") {
 		t.Errorf("of 49 MiB, it told %d events, and %q", len(told.Events), told.CancelReason)
 	}
+	if told.CompactRevision != deleted.Header.Revision+1 {
+		t.Errorf("Go's client would not say where to go on: the compacted revision is %d", told.CompactRevision)
+	}
 }
 
 // Generated stubs and some clients have a call for each watch.

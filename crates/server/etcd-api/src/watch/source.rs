@@ -159,7 +159,13 @@ impl<'a> Source<'a> {
             room.push(quota.long_reads.wait(LONG_READ.response_bytes).await);
             page = self.read_page(watch, PageSize::Long, &mut room).await?;
         }
-        Ok(Page { response: split(page)?, room, is_long })
+        // Go's client tells nobody of a cancellation that has no such revision.
+        let is_too_large = matches!(page, Err(Rejection::ResponseTooLarge));
+        let mut response = split(page)?;
+        if is_too_large {
+            response.rest.compact_revision = watch.start_revision + 1;
+        }
+        Ok(Page { response, room, is_long })
     }
 
     /// `None` if the next events do not fit in a [`SMALL_PAGE`].

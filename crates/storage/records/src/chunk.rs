@@ -10,6 +10,7 @@ use crate::counts::Counter;
 use crate::range::Reading;
 use crate::response::{self, KVS, header, key_value, record_bytes};
 use crate::rows::{Counters, open_end};
+use crate::stalled::Readable;
 use crate::{Budget, Failure, Rejection, Request};
 
 /// Some tens of milliseconds' work.
@@ -38,8 +39,8 @@ pub fn read_chunk(
     let view = &Metered { view, meter: &Meter::new(budget.keys, progress) };
     request.check_branches(view)?;
     let counters = Counters::for_client(view)?;
-    request.check_deletion(view, &counters)?;
-    view.meter.gathering(|| encode_chunk(view, counters, range, budget))
+    let (meter, view) = (view.meter, &Readable::by(request, view, &counters)?);
+    meter.gathering(|| encode_chunk(view, counters, range, budget))
 }
 
 /// Like [`read_chunk`], of a store that is being loaded, and of no other.

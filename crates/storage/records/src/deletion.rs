@@ -4,7 +4,8 @@
 //! each batch, at a revision of its own, whoever leads. Until the last piece, every request that
 //! touches the range is told to wait. So no present state shows a part of it, and other keys go on.
 //! No past state does either: the range stays stored while its revisions are in the history, and a
-//! read at one of them is refused if it would lack what the pieces had deleted by then.
+//! read at one of them is refused if it would lack what the pieces had deleted by then. Reads do
+//! not wait for one that is [stalled](crate::stalled).
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -19,7 +20,7 @@ use crate::counts::Counter;
 use crate::response::header;
 use crate::rows::{self, Counters, KEY_BYTES_MAX, Latest, inconsistent, open_end, successor};
 use crate::write::Writing;
-use crate::{Failure, Rejection, Request, rejection};
+use crate::{Failure, Rejection, Request, prefix_end, rejection};
 
 /// Opens the command, and the keys of its rows.
 pub(crate) const DELETION: u8 = b'd';
@@ -33,19 +34,22 @@ const ENDS_KEPT: usize = 1024;
 /// Up to so many are deleted at one revision, unless their keys are long.
 pub(crate) const KEYS_AT_ONCE: usize = 250_000;
 
+/// The work that counting the range may take, after the try at one revision has spent the command's.
+const COUNTING_KEYS: usize = 256 << 10;
+
 /// A piece takes about 2 ms, and fits on a nearly full disk as one record's delete does.
 const PIECE_KEYS: usize = 1024;
 const PIECE_KEY_BYTES: usize = KEY_BYTES_MAX;
 
 #[derive(Serialize, Deserialize)]
-struct Deletion {
+pub(crate) struct Deletion {
     /// The last revision before it began.
-    revision: i64,
-    start: Bytes,
+    pub revision: i64,
+    pub start: Bytes,
     /// As in etcd, a zero byte stands for no end.
-    end: Bytes,
+    pub end: Bytes,
     /// The keys before this one are deleted.
-    next: Bytes,
+    pub next: Bytes,
 }
 
 /// The revisions before and after each of the last deletions.
@@ -84,6 +88,7 @@ pub(crate) fn finish(command: &[u8], tx: &Transaction) -> Result<Bytes, Failure>
 }
 
 pub(crate) fn begin(delete: &DeleteRangeRequest, tx: &mut Transaction) -> Result<Bytes, Failure> {
+    tx.meter().extend(COUNTING_KEYS);
     let counters = Counters::load(tx)?;
     if counters.is_deleting {
         return Err(Rejection::Deleting.into());
@@ -93,6 +98,11 @@ pub(crate) fn begin(delete: &DeleteRangeRequest, tx: &mut Transaction) -> Result
         [&delete.key, &delete.range_end].map(|it| it.slice(..it.len().min(KEY_BYTES_MAX + 1)));
     let counter = Counter::new(tx, &counters, counters.revision);
     let deleted = counter.count(start.clone(), open_end(&end))?;
+    // It would take no revision, and so could not be told from the next one.
+    if deleted == 0 {
+        let header = header(counters.revision);
+        return Ok(rejection::accept(&DeleteRangeResponse { header, ..Default::default() }));
+    }
     Deletion { revision: counters.revision, next: start.clone(), start, end }.save(tx);
     Counters { is_deleting: true, ..counters }.save(tx);
     let header = header(-counters.revision);
@@ -101,7 +111,7 @@ pub(crate) fn begin(delete: &DeleteRangeRequest, tx: &mut Transaction) -> Result
 
 /// Deletes the next piece.
 pub(crate) fn advance(writing: &mut Writing) -> Result<(), Failure> {
-    let deletion = Deletion::load(writing.tx, ROW)?;
+    let deletion = Deletion::under_way(writing.tx)?;
     let (mut piece, mut key_bytes, mut next) = (Vec::new(), 0, None);
     for found in Latest::between(writing.tx, &deletion.next, open_end(&deletion.end)) {
         let (key, latest) = found?;
@@ -112,7 +122,12 @@ pub(crate) fn advance(writing: &mut Writing) -> Result<(), Failure> {
         }
         piece.push((key, latest));
     }
-    for (key, latest) in piece.into_iter().filter(|(_, latest)| latest.facts.is_some()) {
+    piece.retain(|(_, latest)| latest.facts.is_some());
+    if let Some(from) = next.take_if(|_| piece.is_empty()) {
+        let counter = Counter::new(writing.tx, &writing.counters, writing.counters.revision);
+        next = counter.skip_empty(from, open_end(&deletion.end))?;
+    }
+    for (key, latest) in piece {
         writing.delete(key, latest)?;
     }
     writing.counters.is_deleting = next.is_some();
@@ -181,10 +196,36 @@ pub(crate) fn forget(tx: &mut Transaction, swept: RangeInclusive<i64>) -> Result
     Ok(())
 }
 
+/// Takes the names of erased keys out of the bounds that were stored up to `revision`. A range only
+/// grows within the prefix, where nothing of that time is left. False while one under way has such a name.
+pub(crate) fn blur_bounds(
+    tx: &mut Transaction,
+    prefix: &Bytes,
+    revision: i64,
+) -> Result<bool, Error> {
+    let is_name = |bound: &Bytes| bound.len() > prefix.len() && bound.starts_with(prefix);
+    let has_name = |it: &Deletion| {
+        it.revision < revision && [&it.start, &it.next, &it.end].into_iter().any(is_name)
+    };
+    if Counters::load(tx)?.is_deleting && has_name(&Deletion::under_way(tx)?) {
+        return Ok(false);
+    }
+    for found in Vec::from_iter(tx.scan(FINISHED, Some(&prefix_end(FINISHED)))) {
+        let (row_key, row) = found?;
+        let deletion: Deletion = rows::decode(&row)?;
+        if has_name(&deletion) {
+            let start = if is_name(&deletion.start) { prefix.clone() } else { deletion.start };
+            let end = if is_name(&deletion.end) { prefix_end(prefix) } else { deletion.end };
+            tx.put(&row_key, &rows::encode(&Deletion { start, end, ..deletion }), Bytes::new());
+        }
+    }
+    Ok(true)
+}
+
 /// Leaves out the keys that a deletion under way is yet to reach.
 pub(crate) fn hide_doomed(view: &impl View, keys: &mut Vec<Bytes>) -> Result<(), Error> {
     if Counters::load(view)?.is_deleting {
-        let deletion = Deletion::load(view, ROW)?;
+        let deletion = Deletion::under_way(view)?;
         keys.retain(|key| !deletion.touches(key, &[]));
     }
     Ok(())
@@ -201,6 +242,10 @@ impl Ends {
 }
 
 impl Deletion {
+    pub fn under_way(view: &impl View) -> Result<Self, Error> {
+        Self::load(view, ROW)
+    }
+
     fn load(view: &impl View, key: &[u8]) -> Result<Self, Error> {
         rows::decode(&view.get(key)?.ok_or_else(inconsistent)?)
     }
@@ -226,7 +271,7 @@ impl Request {
         counters: &Counters,
     ) -> Result<(), Failure> {
         if counters.is_deleting {
-            let deletion = Deletion::load(view, ROW)?;
+            let deletion = Deletion::under_way(view)?;
             let is_past =
                 matches!(self, Self::Range(it) if (1..=deletion.revision).contains(&it.revision));
             if !is_past && self.spans().iter().any(|span| deletion.touches(span.key, span.end)) {

@@ -30,6 +30,7 @@ mod rows;
 mod salvage;
 mod sealing;
 mod shard_key;
+mod stalled;
 mod sweep;
 mod txn;
 mod upcoming;
@@ -74,6 +75,7 @@ use ids::Ids;
 use leases::{LeaseClock, Leasing};
 use range::Reading;
 use rows::{Counters, Latest};
+use stalled::Readable;
 use sweep::Pace;
 use upcoming::Upcoming;
 use write::Writing;
@@ -368,7 +370,7 @@ pub fn read_until_cancelled(
     let view = &Metered { view, meter };
     request.check_branches(view)?;
     let (counters, sort_bytes) = (Counters::for_client(view)?, budget.response_bytes);
-    request.check_deletion(view, &counters)?;
+    let view = &Readable::by(request, view, &counters)?;
     let mut reading = Reading { view, counters, budget: &mut budget, sort_bytes };
     meter.gathering(|| match request {
         Request::Range(range) => reading.range(range),
@@ -389,9 +391,8 @@ pub fn read_part(
     let view = &Metered { view, meter: &Meter::new(budget.keys, progress) };
     request.check_branches(view)?;
     let counters = Counters::for_client(view)?;
-    request.check_deletion(view, &counters)?;
-    view.meter
-        .gathering(|| Reading { view, counters, budget: &mut budget, sort_bytes: 0 }.part(range))
+    let (meter, view) = (view.meter, &Readable::by(request, view, &counters)?);
+    meter.gathering(|| Reading { view, counters, budget: &mut budget, sort_bytes: 0 }.part(range))
 }
 
 /// The revision of the last change in `view`.

@@ -290,11 +290,11 @@ impl Latest {
 
     /// In the order of their keys. `range_end` is as in etcd: empty for `key` alone, and a zero
     /// byte for no end.
-    pub fn scan<'a>(
-        view: &'a impl View,
+    pub fn scan<'a, V: View>(
+        view: &'a V,
         key: &Bytes,
         range_end: &[u8],
-    ) -> impl Iterator<Item = Result<(Bytes, Self), Error>> + 'a {
+    ) -> impl Iterator<Item = Result<(Bytes, Self), Error>> + use<'a, V> {
         let (one, many) = match range_end {
             [] => (Self::load(view, key).transpose(), None),
             end => (None, Some(Self::between(view, key, open_end(end)))),
@@ -522,7 +522,7 @@ pub fn successor(key: &[u8]) -> Bytes {
 }
 
 /// A bound longer than any key is cut short, which leaves it between the same two keys.
-fn latest_range(from: &[u8], to: Option<&[u8]>) -> (Buffer, Buffer) {
+pub fn latest_range(from: &[u8], to: Option<&[u8]>) -> (Buffer, Buffer) {
     (latest_key(from), to.map_or(Buffer::from_slice(&[LATEST + 1]), latest_key))
 }
 

@@ -8,10 +8,11 @@ use etcd_proto::request_op::Request as Operation;
 use etcd_proto::{Compare, DeleteRangeRequest, PutRequest, RangeRequest, TxnRequest};
 use store::View;
 
+use crate::counts::present_records;
 use crate::erasure::Queue;
 use crate::range::Reading;
 use crate::response::{Response, ResponseOp, TxnResponse, header};
-use crate::rows::{Latest, Record};
+use crate::rows::Record;
 use crate::{Failure, Rejection};
 
 /// The branches that a transaction takes.
@@ -105,12 +106,11 @@ impl<V: View> Reading<'_, V> {
             return Ok(false);
         }
         let mut is_empty = true;
-        for found in Latest::scan(self.view, &compare.key, &compare.range_end) {
-            if let Some(record) = found?.1.record() {
-                is_empty = false;
-                if !self.holds_for(compare, &record)? {
-                    return Ok(false);
-                }
+        let counters = self.counters;
+        for found in present_records(self.view, &counters, &compare.key, &compare.range_end) {
+            is_empty = false;
+            if !self.holds_for(compare, &found?.2)? {
+                return Ok(false);
             }
         }
         let is_of_value = compare.target == CompareTarget::Value as i32;

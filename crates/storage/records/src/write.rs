@@ -9,12 +9,13 @@ use etcd_proto::{PutRequest, PutResponse, RangeRequest, TxnRequest};
 use store::{KEY_WORK, Payload, Transaction};
 
 use crate::clock::Clock;
+use crate::counts::present_records;
 use crate::range::{Budget, Reading};
 use crate::response::{Response, TxnResponse, header};
 use crate::rows::{Counters, Facts, KEY_BYTES_MAX, Latest, Stamp, VERSION_BYTES};
 use crate::sealing::SealedFrom;
 use crate::txn::Action;
-use crate::{Failure, Rejection, leases};
+use crate::{Failure, Rejection, erasure, leases};
 
 /// A write's changes must fit in one slot, with its request id. The transaction bounds its work.
 const WRITTEN_BYTES_MAX: usize = store::COMMAND_BYTES_MAX - (1 << 20);
@@ -117,9 +118,8 @@ impl<'a> Writing<'a> {
         let mut key_bytes = 0;
         let meter = self.tx.meter();
         let (spent_before, mut excused) = (meter.spent(), 0);
-        for found in Latest::scan(self.tx, &delete.key, &delete.range_end) {
-            let (key, latest) = found?;
-            let Some(record) = latest.record() else { continue };
+        for found in present_records(self.tx, &self.counters, &delete.key, &delete.range_end) {
+            let (key, latest, record) = found?;
             // Each key is written twice. Giving up now spares the work of finding that out.
             key_bytes += key.len();
             if 2 * key_bytes + doomed.len() * VERSION_BYTES > WRITTEN_BYTES_MAX
@@ -193,6 +193,7 @@ impl<'a> Writing<'a> {
         if self.tx.low_on_space() {
             return Err(Rejection::NoSpace.into());
         }
+        erasure::check_put(self.tx, &put.key)?;
         if put.lease != 0 {
             leases::check(self.tx, put.lease)?;
         }
@@ -211,7 +212,12 @@ impl<'a> Writing<'a> {
             Some(date) => date,
             None => *self.date_seconds.insert(Clock::date_for_writing(self.tx, self.history_age)?),
         };
+        let spent = self.tx.meter().spent();
         leases::reattach(self.tx, &key, latest.facts, facts)?;
+        // A delete takes as many records with leases as without.
+        if facts.is_none() {
+            self.tx.meter().excuse(self.tx.meter().spent() - spent);
+        }
         self.counters.revision = self.stamp.revision;
         self.counters.history_bytes +=
             latest.append(self.tx, key, self.stamp, facts, value, written_at_seconds);

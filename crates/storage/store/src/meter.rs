@@ -80,6 +80,11 @@ impl Meter {
         self.limit.update(|limit| limit.saturating_add(work));
     }
 
+    /// Allows the work of visiting so many more keys, however much has been spent.
+    pub fn extend(&self, keys: usize) {
+        self.limit.update(|limit| limit.max(self.spent().saturating_add(work_of(keys))));
+    }
+
     pub fn spent(&self) -> u64 {
         self.spent.get()
     }

@@ -105,6 +105,11 @@ impl<'a, V: View> Counter<'a, V> {
         }
     }
 
+    /// A key before which the range has no record. None if it has none at all.
+    pub fn skip_empty(&self, from: Bytes, to: Option<&[u8]>) -> Result<Option<Bytes>, Error> {
+        Ok(self.occupied(from, to, &mut None)?.map(|(first, _)| first))
+    }
+
     pub fn rows(&'a self, from: Bytes, to: Option<&'a [u8]>) -> Rows<'a, V> {
         Rows { counter: self, to, scan: None, rest: Some(from), uncounted: None }
     }

@@ -9,6 +9,7 @@ mod buckets;
 mod counter;
 mod fences;
 mod inserts;
+mod present;
 mod recount;
 mod timeline;
 
@@ -23,9 +24,11 @@ use store::{Derived, Error, Head, KEY_WORK, Options, PARTS_PER_STEP, Reader, Sna
 
 use crate::erasure::{News, Queue, prefix_end};
 use crate::rows::{Counters, Effect, Stamp, Write, open_end};
+use crate::stalled::Stall;
 use buckets::{Buckets, Change, Saved};
 pub use counter::Counter;
 use inserts::InsertRuns;
+pub use present::present_records;
 use recount::{Due, Recount, recount};
 
 /// Opens what is saved. Anything else is ignored, and counted again.
@@ -39,6 +42,8 @@ const INSERT_RUN_DIVISOR: usize = 8;
 pub struct Counts {
     state: Mutex<State>,
     turn_work: u64,
+    /// It is here because all snapshots of a store share the counts.
+    pub stall: Stall,
 }
 
 struct State {
@@ -77,7 +82,7 @@ pub fn derive(options: &Options, saved: &[u8]) -> Arc<dyn Derived> {
         erasures: Queue::default(),
     };
     let turn_work = BUCKETS_PER_TURN * KEY_WORK * options.counted_rows_max as u64;
-    Arc::new(Counts { state: Mutex::new(state), turn_work })
+    Arc::new(Counts { state: Mutex::new(state), turn_work, stall: Stall::default() })
 }
 
 type Parsed<'a> = (Option<i64>, Vec<(Stamp, Stamp)>, Vec<Saved<'a>>);

@@ -109,6 +109,19 @@ pub(crate) fn execute(command: Bytes, tx: &mut Transaction) -> Result<Bytes, Fai
     Ok(reply(erasure))
 }
 
+/// A put waits while the steps go through its prefix, or it could add keys faster than they take them.
+pub(crate) fn check_put(tx: &Transaction, key: &[u8]) -> Result<(), Failure> {
+    let Some(row) = tx.get_uncharged(QUEUE)? else { return Ok(()) };
+    let Queue { begun, deleted, done, .. } = decode(&row)?;
+    let deleting = (deleted < begun).then(|| load_uncharged(tx, deleted)).transpose()?;
+    let forgetting = (done < deleted).then(|| load_uncharged(tx, done)).transpose()?;
+    let begun = [deleting.filter(|it| it.time_ms > 0), forgetting.filter(|it| it.newest > 0)];
+    match begun.iter().flatten().any(|it| key.starts_with(&it.prefix)) {
+        true => Err(Rejection::Deleting.into()),
+        false => Ok(()),
+    }
+}
+
 /// Those that have taken a change of `revision` or of a later one.
 pub(crate) fn reaching(view: &impl View, revision: i64) -> Result<Vec<Erasure>, Error> {
     let (queue, mut found) = (Queue::load(view)?, Vec::new());
@@ -156,7 +169,14 @@ impl News {
 }
 
 fn load(view: &impl View, number: u64) -> Result<Erasure, Error> {
-    let row = view.get(&row_key(number))?;
+    parse(view.get(&row_key(number))?)
+}
+
+fn load_uncharged(tx: &Transaction, number: u64) -> Result<Erasure, Error> {
+    parse(tx.get_uncharged(&row_key(number))?)
+}
+
+fn parse(row: Option<store::Row>) -> Result<Erasure, Error> {
     row.and_then(|row| Erasure::decode(row.head()).ok()).ok_or_else(inconsistent)
 }
 

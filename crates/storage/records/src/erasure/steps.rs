@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 use store::{Error, Pass, Transaction, View};
 
 use super::{Queue, load, prefix_end, save};
-use crate::Failure;
 use crate::rows::{Counters, Latest, Stamp, Version, decode, encode, inconsistent};
 use crate::write::Writing;
+use crate::{Failure, deletion};
 
 const CURSORS: &[u8] = b"ew";
 
@@ -94,13 +94,16 @@ impl Step<'_> {
     /// Versions are removed in a later batch than their key, since watchers and counts must have
     /// seen each in the log.
     fn forget_some(&mut self, mut erasure: Erasure) -> Result<(), Error> {
-        if self.cursors.orphans.is_empty() {
+        if self.cursors.orphans.is_empty() && self.cursors.emptied_at.is_none() {
             self.forget_keys(&mut erasure)?;
         } else {
             self.remove_orphans(&mut erasure)?;
         }
         let is_done = self.cursors.orphans.is_empty();
-        if let Some(revision) = self.cursors.emptied_at.take_if(|_| is_done) {
+        if let Some(revision) = self.cursors.emptied_at.filter(|_| is_done)
+            && deletion::blur_bounds(self.tx, &erasure.prefix, revision)?
+        {
+            self.cursors.emptied_at = None;
             (erasure.revision, erasure.slot) = (revision, self.tx.slot().0);
             self.queue.done += 1;
         }
@@ -110,7 +113,8 @@ impl Step<'_> {
         Ok(())
     }
 
-    /// Clients may write behind the cursor, so it goes round until one step takes all that is left.
+    /// It goes round until one step takes all that is left, since a leader of 0.2.0 lets clients write
+    /// behind the cursor.
     fn forget_keys(&mut self, erasure: &mut Erasure) -> Result<(), Error> {
         let (from, mut keys) = (self.cursors.forgetting.take(), Vec::new());
         let is_first = from.is_none();

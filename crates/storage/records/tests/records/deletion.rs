@@ -1,11 +1,14 @@
 //! A DeleteRange that is too large for one slot. Long keys make one of few records.
 
+use std::time::Duration;
+
 use etcd_proto::{DeleteRangeResponse, RangeRequest, RangeResponse, WatchCreateRequest};
 use prost::Message;
 use records::{Rejection, Request};
 
 use crate::rig::*;
 use crate::watch::{page, watch};
+use crate::{erasure, leases};
 
 fn key(number: usize) -> String {
     format!("long{number:030000}")
@@ -68,4 +71,87 @@ fn no_part_of_a_large_delete_shows_and_any_leader_finishes_it() {
     rig.write_all([delete("a", "z"), compact(rig.revision() + 1)]);
     rig.settle();
     assert_eq!(rig.rows(), 2);
+}
+
+fn deleted(response: bytes::Bytes) -> i64 {
+    assert!(!records::is_unfinished_delete(&response));
+    DeleteRangeResponse::decode(response).unwrap().deleted
+}
+
+#[test]
+fn reads_are_answered_as_if_it_had_ended_once_it_has_stood_still() {
+    let mut rig = Rig::new(FOREVER);
+    rig.write_all((0..700).map(key).chain(["k", "m"].map(String::from)).map(|it| put(it, "1")));
+    rig.save();
+    let before = rig.revision();
+    rig.write(delete("l", "m")).unwrap();
+    let page = Request::Range(RangeRequest { limit: 1, ..everything() });
+    assert_eq!(rig.read(&page, UNLIMITED), Err(Rejection::Deleting));
+    std::thread::sleep(Duration::from_secs(5));
+    assert_eq!(RangeResponse::decode(rig.read(&page, UNLIMITED).unwrap()).unwrap().count, 2);
+    assert_eq!(rig.value_at(&key(699), 0), Ok(None));
+    assert_eq!(rig.value_at(&key(699), before), Ok(Some(bytes(1))));
+    let past = Request::Range(RangeRequest { revision: before, ..everything() });
+    assert_eq!(rig.read(&txn([past]), UNLIMITED), Err(Rejection::Deleting));
+
+    assert_eq!(rig.write(put("lz", "")), Err(Rejection::Deleting));
+    assert_eq!(rig.read(&page, UNLIMITED), Err(Rejection::Deleting), "it has got on");
+}
+
+#[test]
+fn an_erasure_takes_its_keys_out_of_the_bounds() {
+    let mut rig = Rig::new(FOREVER);
+    rig.write_all((0..700).map(key).chain(["m/secret".to_owned()]).map(|it| put(it, "1")));
+    rig.write(delete("l", "m/secret")).unwrap();
+    erasure::begin(&mut rig, 1, "m/");
+    while erasure::done(&rig).is_empty() {
+        rig.now += Duration::from_secs(1);
+        rig.execute(Vec::new());
+        rig.commit();
+    }
+    let view = rig.reader.snapshot();
+    let has_name = |row: store::Row| row.head().windows(6).any(|it| it == b"secret");
+    assert!(!store::View::scan(&view, &[], None).any(|it| has_name(it.unwrap().1)));
+}
+
+#[test]
+fn a_delete_skips_deleted_keys_but_none_that_is_not_yet_committed() {
+    let mut rig = Rig::new(FOREVER);
+    rig.write_all((0..40_010).map(|it| put(format!("a{it:05}"), "")));
+    assert_eq!(deleted(rig.write(delete("a", "a40000")).unwrap()), 40_000);
+    rig.save();
+    rig.execute(vec![put("a20000", "back").encode()]);
+    // It has the work of 16,000 keys.
+    rig.is_first_try = true;
+    let outcome = rig.execute(vec![delete("a", "b").encode()]).pop();
+    assert_eq!(deleted(outcome.expect("it took too much work").unwrap()), 11);
+}
+
+#[test]
+fn a_delete_that_has_spent_its_work_goes_on_in_pieces() {
+    let mut rig = Rig::new(FOREVER);
+    let name = |number: usize| format!("a{number:07}");
+    for first in (0..1_300_000).step_by(50_000) {
+        rig.write(txn((first..first + 50_000).map(|it| put(name(it), "")))).unwrap();
+        let gaps = (first..first + 50_000).step_by(200);
+        rig.write_all(gaps.map(|it| delete(name(it + 1), &name(it + 200))));
+        rig.save();
+    }
+    assert!(records::is_unfinished_delete(&rig.write(delete("a", "b")).unwrap()));
+    rig.settle();
+    assert_eq!(rig.value_at(&name(1_299_800), 0), Ok(None));
+    assert_eq!(deleted(rig.write(delete("a", "b")).unwrap()), 0);
+}
+
+#[test]
+fn as_many_records_with_leases_go_at_one_revision_as_without() {
+    let mut rig = Rig::new(FOREVER);
+    for lease in 1..=5 {
+        let mut command = Vec::new();
+        leases::grant(lease, 3600).encode(&mut command);
+        rig.execute(vec![command.into()]).remove(0).unwrap();
+        rig.write(txn((0..50_000).map(|it| leases::leased(format!("a/{lease}/{it:06}"), lease))))
+            .unwrap();
+    }
+    assert_eq!(deleted(rig.write(delete("a", "b")).unwrap()), 250_000);
 }

@@ -130,10 +130,10 @@ fn a_large_one_goes_on_under_a_new_leader_and_is_begun_once() {
         rig.now += Duration::from_secs(1);
     }
     assert!(done(&rig).is_empty());
-    rig.write(put("a/0", "behind the cursor")).unwrap();
+    assert_eq!(rig.write(put("a/0", "behind the cursor")), Err(records::Rejection::Deleting));
     rig.settle();
     let counts = Vec::from_iter(done(&rig).iter().map(|it| (it.records, it.versions)));
-    assert_eq!(counts, [(5002, 10_001)]);
+    assert_eq!(counts, [(5001, 10_000)]);
     assert_eq!(records::keys_with_history(&rig.reader.snapshot()).count(), 0);
 }
 
@@ -219,4 +219,19 @@ fn a_watch_behind_a_delete_that_was_swept_before_the_erasure_is_cancelled() {
     let page = |watch| page(&view, Some(&recent), &watch, PAGE_BYTES, UNLIMITED).unwrap();
     assert!(page(watch("a", "c", 3)).canceled);
     assert_eq!(told(&page(watch("b", "c", 3))), [(4, "b".into(), 1)]);
+}
+
+#[test]
+fn a_bulk_writer_under_its_prefix_does_not_hold_it_up() {
+    let mut rig = Rig::new(FOREVER);
+    let bundle = |round| txn((0..1100).map(|it| put(format!("a/{round:02}/{it}"), "")));
+    rig.write_all([bundle(0), put("b/1", "")]);
+    begin(&mut rig, 1, "a/");
+    begin(&mut rig, 2, "b/");
+    for round in 1..40 {
+        _ = rig.write(bundle(round));
+        rig.now += Duration::from_millis(500);
+    }
+    assert_eq!(done(&rig).len(), 2);
+    assert_eq!(rig.value_at("a/39/0", 0), Ok(Some(bytes(""))));
 }

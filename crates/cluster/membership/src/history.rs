@@ -17,6 +17,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::refusal::Refusal;
 
+/// In place of the version in which an acceptor left, once it no longer counts. It may have been away
+/// all along, so the latest few are kept to be told that they are to erase their shares.
+const NO_LONGER_COUNTS: Option<u64> = Some(0);
+const STILL_TOLD_MAX: usize = 8;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct History {
     /// The oldest first.
@@ -50,7 +55,12 @@ impl History {
                 (it.left_in, self.last_departure) = (Some(version), version);
             }
         }
-        self.placements.retain(|it| it.left_in.is_none_or(|left_in| left_in > clean_since));
+        let is_clean = |it: &mut Placement| it.left_in.is_some_and(|it| it <= clean_since);
+        let mut clean = Vec::from_iter(self.placements.extract_if(.., is_clean));
+        clean.sort_by_key(|it| it.left_in);
+        let kept = if config::is_upgraded(cluster.protocol) { STILL_TOLD_MAX } else { 0 };
+        let still_told =
+            clean.into_iter().tail(kept).map(|it| Placement { left_in: NO_LONGER_COUNTS, ..it });
 
         // Whoever runs a zone now has the disks that were there before.
         // A zone that is gone while one of its acceptors stays has only been renamed.
@@ -74,15 +84,14 @@ impl History {
             })
         });
         let all = self.placements.iter().cloned().chain(taken_over).chain(listed);
-        self.placements = all.unique().collect();
+        self.placements = still_told.chain(all).unique().collect();
     }
 
     pub fn check(&self, threshold: usize, spelling: Spelling) -> Result<(), Refusal> {
-        let untrusted = self.placements.iter().filter(|it| !it.is_trusted);
+        let untrusted = self.counting().filter(|it| !it.is_trusted);
         for provider in untrusted.map(|it| &it.provider).unique() {
             let company = spelling.company(provider);
-            let there =
-                self.placements.iter().filter(|it| spelling.company(&it.provider) == company);
+            let there = self.counting().filter(|it| spelling.company(&it.provider) == company);
             let shares = BTreeMap::from_iter(there.map(|it| (it.share, it.describe())));
             if shares.len() >= threshold {
                 let shares = shares.iter().map(|(share, at)| format!("share {share} ({at})"));
@@ -91,7 +100,7 @@ impl History {
             }
         }
         let spelled =
-            Vec::from_iter(self.placements.iter().map(|it| {
+            Vec::from_iter(self.counting().map(|it| {
                 (it, [spelling.host(&it.machine), spelling.address(&it.acceptor.address)])
             }));
         for (&(first, ref places), &(second, ref others)) in spelled.iter().tuple_combinations() {
@@ -105,6 +114,10 @@ impl History {
             }
         }
         Ok(())
+    }
+
+    fn counting(&self) -> impl Iterator<Item = &Placement> {
+        self.placements.iter().filter(|it| it.left_in != NO_LONGER_COUNTS)
     }
 
     /// The acceptors that have left, and may still hold shares. The latest address comes first.

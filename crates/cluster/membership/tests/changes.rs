@@ -310,3 +310,17 @@ fn the_protocol_never_falls_and_never_passes_the_leaders() {
         assert_refused(Log::new().substitute(&old, &new), "it only rises");
     }
 }
+
+#[test]
+fn the_last_acceptors_to_leave_are_told_so_even_once_they_no_longer_count() {
+    let mut log = Log::new();
+    for _ in 0..10 {
+        log.replace("acceptor-7", "provider-c").unwrap();
+        (0..2).for_each(|shard| log.trim(shard));
+    }
+    log.propose(log.configuration.text.clone() + "# Edited.\n").unwrap();
+    let view = membership::View::new(log.configuration.cluster(Path::new("")));
+    let told = view.merged(&Directory::from(log.configuration)).unwrap().acceptors().into_iter();
+    let generations = told.filter(|it| it.name == "acceptor-7").map(|it| it.generation);
+    assert_eq!(Vec::from_iter(generations), Vec::from_iter((2..=10).rev()));
+}

@@ -64,6 +64,10 @@ pub async fn run(command: Command) -> Result<()> {
             Some(create(editor.cluster())?)
         }
         Command::Remove(_) => None,
+        // A shard that is still on its way back looks like one that a change has yet to reach.
+        Command::Cancel(_) if editor.committed().text.contains(&cancellation_note(committed)) => {
+            committed
+        }
         Command::Cancel(_) => {
             let waiting = in_use.iter().map(|keys| keys.target()).find(|&key| key != committed);
             waiting.context("no change waits for a key; one that has begun must finish")?
@@ -73,6 +77,11 @@ pub async fn run(command: Command) -> Result<()> {
     if wanted != committed {
         let mut draft = editor.draft()?;
         draft.name_site_key(wanted);
+        if let (Command::Cancel(_), Some(line)) =
+            (&command, draft.document["site_key_check"].as_value_mut())
+        {
+            line.decor_mut().set_suffix(cancellation_note(wanted));
+        }
         editor.commit(draft).await?;
         say("The change goes on if you interrupt this; `blindlog site-key wait` watches it again.");
     } else {
@@ -94,6 +103,11 @@ pub async fn run(command: Command) -> Result<()> {
     await_change(&cluster, wanted).await?;
     explain_end(&cluster, wanted, &files);
     Ok(())
+}
+
+/// The next change replaces it, along with its line.
+fn cancellation_note(key: Option<KeyCheck>) -> String {
+    format!("  # `site-key cancel` went back to {}", key.map_or("none".into(), |it| it.to_string()))
 }
 
 /// The file comes before the commit, so that the cluster never waits for a key that nobody has.

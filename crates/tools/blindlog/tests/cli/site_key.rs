@@ -75,8 +75,11 @@ fn a_site_key_is_added_changed_and_removed_while_the_cluster_runs() {
     fs::write(site.path("cluster.toml"), unknown).unwrap();
     site.run("apply").unwrap();
     assert!(site.run("status").unwrap().contains("0123456789abcdef, once it is at keeper-a1"));
-    assert!(!site.run("site-key cancel").unwrap().contains("destroyed"));
-    assert_eq!(key_file(), first);
+    // The second only waits for the first.
+    for _ in 0..2 {
+        assert!(!site.run("site-key cancel").unwrap().contains("destroyed"));
+        assert_eq!(key_file(), first);
+    }
 
     assert!(site.run("site-key change").unwrap().contains(&format!("destroyed: {first}")));
     fs::remove_file(site.path(&first)).unwrap();

@@ -107,7 +107,12 @@ func TestOnlyTheRightDiskKeyStartsAKeeperAndNoOtherHarmsIt(t *testing.T) {
 		}
 		return nil
 	}
+	unfinished := filepath.Join(keeper.Data(), ".tmpAbc123")
+	must(t, os.Link(left[0], unfinished))
 	must(t, rotate())
+	if _, err := os.Stat(unfinished); err == nil {
+		t.Fatal("the former key still opens the keyring that an interrupted write left")
+	}
 	refuses("gives another key", "--disk-key-file", elsewhere)
 	opens()
 	must(t, rotate("--disk-key-command", "echo "+another+"; cat "+key))

@@ -24,6 +24,8 @@ use zeroize::Zeroizing;
 pub use self::source::Source;
 use crate::shard::await_space;
 
+/// Opens the name of a file that is being written.
+const UNFINISHED: &str = ".tmp";
 const EXTENSION: &str = "keyring";
 
 type Key = [u8; 32];
@@ -134,10 +136,18 @@ impl<'a> Folder<'a> {
             keys.insert(0, rand::random());
             let cipher = Keyring::new([&given[0]]).draw_from_system()?;
             self.write(&present, &cipher.encrypt_whole(keys.as_flattened()))?;
-            let removed = opened.iter().filter(|it| **it != present).try_for_each(fs::remove_file);
-            removed
-                .and_then(|()| folders::sync(self.path))
-                .with_context(|| format!("cannot write to {shown}"))?;
+            // A write that was interrupted may have left a keyring under a former key.
+            let is_former = |it: &PathBuf| {
+                opened.contains(it) && *it != present
+                    || it.file_name().is_some_and(|it| it.to_string_lossy().starts_with(UNFINISHED))
+            };
+            (self
+                .paths()?
+                .into_iter()
+                .filter(|it| is_former(it) && it.is_file())
+                .try_for_each(fs::remove_file))
+            .and_then(|()| folders::sync(self.path))
+            .with_context(|| format!("cannot write to {shown}"))?;
         }
         Ok((Keyring::new(&*keys), is_new))
     }
@@ -170,7 +180,7 @@ impl<'a> Folder<'a> {
             let path = std::path::absolute(path)?;
             let (parent, owner) = (path.parent().unwrap_or(&path), self.path.metadata()?.uid());
             folders::create(parent, folders::PRIVATE)?;
-            let mut file = tempfile::NamedTempFile::new_in(parent)?;
+            let mut file = tempfile::NamedTempFile::with_prefix_in(UNFINISHED, parent)?;
             // Only root may give a file away, and anyone else is the keeper's own user.
             _ = fchown(&file, Some(owner), None);
             file.as_file_mut().write_all(bytes)?;

@@ -11,3 +11,5 @@
 **Tests.** The test of that limit in `verify/scenarios/watch_limits_test.go` now checks the revision.
 
 **Cost.** None.
+
+**Still open.** If a client keeps its cancelled watch open, which Go's does not, the proxy joins a later watch of that range to the cancelled one, which then gets nothing (`TestALaterWatchBehindTheProxyGetsEventsAfterAHugeRevision`). Only a watch that is never cancelled would avoid that, and so pages that end within a revision. Leaving `prev_kv` out would mislead clients that need it.

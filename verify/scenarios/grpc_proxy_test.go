@@ -1,0 +1,73 @@
+// Watches behind etcd's own proxy, which shares one watch among its clients and always asks for prev_kv.
+
+package scenarios
+
+import (
+	"fmt"
+	"net"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"blindlog/verify/cluster"
+)
+
+func throughGRPCProxy(t *testing.T, c *cluster.Cluster, endpoint string) *clientv3.Client {
+	free, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	address := free.Addr().String()
+	must(t, free.Close())
+	proxy := exec.CommandContext(t.Context(), "etcd", "grpc-proxy", "start", "--endpoints", endpoint, "--data-dir", t.TempDir(),
+		"--listen-addr", address, "--advertise-client-url", address,
+		"--cacert", c.PKI("ca.pem"), "--cert", c.PKI("client.pem"), "--key", c.PKI("client-key.pem"))
+	must(t, proxy.Start())
+	t.Cleanup(func() { _ = proxy.Wait() }) // the context has killed it
+	client, err := clientv3.NewFromURL(address)
+	must(t, err)
+	t.Cleanup(func() { client.Close() })
+	return client
+}
+
+// TB11: the proxy joins later clients to a watch that was cancelled because a revision was too large.
+func TestALaterWatchBehindTheProxyGetsEventsAfterAHugeRevision(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{SpareKeeper: true})
+	member := connect(t, c, c.Keepers()[0])
+	proxied := throughGRPCProxy(t, c, connect(t, c, c.Named("keeper-spare")).Endpoints()[0])
+	for i := range 49 {
+		_, err := member.Put(patiently(t), fmt.Sprint("k", i), strings.Repeat("v", 1<<20))
+		must(t, err)
+	}
+	watch := func() clientv3.WatchChan {
+		told := proxied.Watch(patiently(t), "k", clientv3.WithPrefix(), clientv3.WithCreatedNotify())
+		if first := <-told; !first.Created {
+			t.Fatal("the proxy made no watch:", first.Err())
+		}
+		return told
+	}
+	earlier := watch()
+	// Unlike the stock client, this one keeps its watch open once that is cancelled.
+	call, err := pb.NewWatchClient(proxied.ActiveConnection()).Watch(t.Context())
+	must(t, err)
+	must(t, call.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{
+		CreateRequest: &pb.WatchCreateRequest{Key: []byte("k"), RangeEnd: []byte("l")}}}))
+	_, err = call.Recv()
+	must(t, err)
+	_, err = member.Delete(patiently(t), "k", clientv3.WithPrefix())
+	must(t, err)
+	if told := <-earlier; len(told.Events) == 0 && told.Err() == nil {
+		t.Fatal("the first watch ended in silence")
+	}
+	later := watch()
+	_, err = member.Put(patiently(t), "k", "new")
+	must(t, err)
+	select {
+	case <-later:
+	case <-time.After(5 * time.Second):
+		t.Fatal("the later watch is told nothing")
+	}
+}

@@ -159,7 +159,7 @@ async fn an_entry_without_a_generation_is_named() {
     let mut entry = archive.newest().await.unwrap();
     entry.move_on();
     entry.generations.clear();
-    archive.append(&entry).await.unwrap();
+    archive.create(&entry).await.unwrap();
     assert!(
         verify(archive, drop)
             .await

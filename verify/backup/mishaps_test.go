@@ -113,6 +113,7 @@ func TestAClusterThatWasPutBackFromImagesIsRefused(t *testing.T) {
 		must(t, errors.Join(action(), s.Nodes.Start(), s.AwaitHealthy()))
 	}
 	s.admit(0, 1)
+	v.backUp(s).succeeds(upToDate)
 	whileStopped(s.Nodes.SaveImage)
 	s.admit(1, 3)
 	v.backUp(s).succeeds(upToDate)

@@ -102,7 +102,7 @@ pub enum Rejection {
     )]
     WithinDelete { before: i64, last: i64 },
     #[error(
-        "blindlog: this request id was made more than a year ahead of the leader's clock; check the \
+        "blindlog: this request id was made over half a year ahead of the leader's clock; check the \
          client's clock and the keepers'"
     )]
     IdAhead,

@@ -42,7 +42,7 @@ const PAGES_LOOKED_UP_MAX: u64 = 32;
 const PAGES_FORGOTTEN_AT_ONCE: usize = 256;
 
 /// An id is kept until its time has passed, so one from further ahead would hold its room too long.
-const AHEAD_MAX_MS: u64 = 366 * DAY_MS;
+const AHEAD_MAX_MS: u64 = 183 * DAY_MS;
 const DAY_MS: u64 = Duration::from_hours(24).as_millis() as u64;
 
 /// The last eighth of the room is shared out, so that no one client can keep the others from writing.

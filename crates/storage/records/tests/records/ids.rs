@@ -316,7 +316,7 @@ fn a_client_whose_clock_is_ahead_shuts_nobody_out() {
     let mut rig = Rig::new(FOREVER);
     let (right, ahead) = (put_made_at(rig.now), put_made_at(rig.now + HOUR));
     let first = rig.execute(vec![right.clone(), ahead.clone()]).remove(1);
-    assert_eq!(rig.send(put_made_at(rig.now + 367 * 24 * HOUR)), Err(Rejection::IdAhead));
+    assert_eq!(rig.send(put_made_at(rig.now + 184 * 24 * HOUR)), Err(Rejection::IdAhead));
     for minute in 1..=80 {
         rig.serve_for(MINUTE);
         let odd = Duration::from_millis(minute);

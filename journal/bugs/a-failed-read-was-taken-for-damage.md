@@ -22,7 +22,7 @@ a block that fails 16 reads over 0.8 s while the device serves other parts of th
 **Rejected.** To exit at every failed read of a start: one bad sector in a tail would then need an operator.
 
 **Tests.** `acceptor/tests/storage/failed_reads.rs` fails each read of a start, and of the scrub and cleaning, in turn and in bursts. It also puts a bad sector
-at each place of each file. The mutants are in `failed-reads.toml`.
+at each place of each file. `store/tests/store/failed_reads.rs` fails each read of the log and the values at a keeper's start. The mutants are in `failed-reads.toml`.
 
 **Cost.** A bad sector holds its reader for 0.8 s, or up to three times that in a table. A node whose newest files cannot be read at all stays down until its folder is emptied.
 A block that fails for 0.8 s beside blocks that read, and then recovers, is still taken for damage at a start and in a table.

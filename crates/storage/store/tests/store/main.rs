@@ -7,6 +7,7 @@ mod cleaning;
 mod damage;
 mod encryption;
 mod erasure;
+mod failed_reads;
 mod false_values;
 mod index;
 mod long_keys;

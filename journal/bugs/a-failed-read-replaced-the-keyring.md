@@ -9,6 +9,8 @@
 **Fix.** The read is repeated for 0.8 s. Then the keeper exits, and has changed nothing. A keyring that reads and does not decrypt is replaced as before.
 It is not kept under another name, since a rotation must leave nothing that a former disk key opens.
 
-**Test.** `TestAKeyringThatCannotBeReadIsLeftAlone`.
+By reading, a node also took an unreadable `directory` for none, and so forgot its revocations until another node told it. That stops the start too.
+
+**Tests.** `TestAKeyringThatCannotBeReadIsLeftAlone` and `TestADirectoryThatCannotBeReadIsLeftAlone`.
 
 **Cost.** With a bad sector under the keyring, the operator must empty the folder. The message says so.

@@ -47,7 +47,7 @@ impl Identity {
     /// Fails unless the node's certificate is the one that its file calls for.
     pub fn load(file: &Cluster, name: &str) -> Result<Self> {
         let node = file.node(name).ok_or_else(|| Error::UnknownNode(name.to_owned()))?;
-        let view = SharedView::follow(file, name);
+        let view = SharedView::follow(file, name)?;
         let (keyring, at_start) = (Keyring::follow(&view, node)?, view.now().latest().clone());
         Ok(Self { keyring, node: node.clone(), at_start, view, shared: Arc::default() })
     }

@@ -32,9 +32,12 @@ pub(crate) struct SharedView {
 
 /// What the node called `name` knew when it last ran. A damaged directory counts as none.
 pub fn load_view(file: &Cluster, name: &str) -> View {
+    view_with(file, name, fs::read(directory_path(file, name)).ok())
+}
+
+fn view_with(file: &Cluster, name: &str, bytes: Option<Vec<u8>>) -> View {
     let role = role_of(file, name);
     let view = View::new(file.clone()).of_role(role).with_life(lives::noted(file, name));
-    let bytes = fs::read(directory_path(file, name)).ok();
     let stored = bytes.and_then(|it| intact_directory(file, role, &it));
     stored.and_then(|it| view.merged(&it)).unwrap_or(view)
 }
@@ -53,11 +56,17 @@ pub fn decode_directory(file: &[u8]) -> Option<Directory> {
 
 impl SharedView {
     /// Watches from a thread that ends with the last clone and subscriber.
-    pub fn follow(file: &Cluster, name: &str) -> Self {
-        let (sender, receiver) = watch::channel(Arc::new(load_view(file, name)));
+    pub fn follow(file: &Cluster, name: &str) -> crate::Result<Self> {
+        let path = directory_path(file, name);
+        // A node that went on after a failed read would forget the revocations, and write over them.
+        let bytes = match fs::read(&path) {
+            Err(error) if path.is_file() => return Err(crate::Error::file(&path, error)),
+            bytes => bytes.ok(),
+        };
+        let (sender, receiver) = watch::channel(Arc::new(view_with(file, name, bytes)));
         let (publisher, own_name) = (sender.clone(), name.to_owned());
         std::thread::spawn(move || poll(&publisher, &own_name));
-        Self { sender, receiver, taking_life: Arc::default(), name: name.into() }
+        Ok(Self { sender, receiver, taking_life: Arc::default(), name: name.into() })
     }
 
     pub fn now(&self) -> Arc<View> {

@@ -14,30 +14,41 @@ import (
 
 // AD1.
 func TestAKeyringThatCannotBeReadIsLeftAlone(t *testing.T) {
+	startWithAnUnreadable(t, "*.keyring")
+}
+
+func TestADirectoryThatCannotBeReadIsLeftAlone(t *testing.T) {
+	startWithAnUnreadable(t, "directory")
+}
+
+func startWithAnUnreadable(t *testing.T, pattern string) {
 	t.Parallel()
 	const keeper = "keeper-1"
 	d := deploy(t, deploymentOptions{})
+	var files []string
+	d.within(cluster.Patience, func() bool {
+		files, _ = filepath.Glob(d.folder(keeper, "data", keeper, pattern))
+		return len(files) > 0
+	})
 	d.kill(keeper)
-	keyrings, err := filepath.Glob(d.folder(keeper, "data", keeper, "*.keyring"))
-	d.check(err)
-	before, err := os.ReadFile(keyrings[0])
+	before, err := os.ReadFile(files[0])
 	d.check(err)
 	var stat syscall.Stat_t
-	d.check(syscall.Stat(keyrings[0], &stat))
+	d.check(syscall.Stat(files[0], &stat))
 	trigger := filepath.Join(t.TempDir(), "sector")
 	d.check(os.WriteFile(trigger, fmt.Append(nil, stat.Ino, 0), 0o600))
 
 	d.environment = []string{"LD_PRELOAD=" + badSectorLibrary(t), "BAD_SECTOR=" + trigger}
 	d.start(keeper)
 	isReplaced := func() bool {
-		after, err := os.ReadFile(keyrings[0])
+		after, err := os.ReadFile(files[0])
 		return err != nil || !bytes.Equal(after, before)
 	}
 	d.within(cluster.Patience, func() bool { return !d.isRunning(keeper) || isReplaced() })
 	if isReplaced() {
-		t.Fatal("the keyring was replaced")
+		t.Fatal("the file was replaced")
 	}
-	if said := d.lastWords(keeper, 5); !strings.Contains(said, "Nothing was changed") {
+	if said := d.lastWords(keeper, 5); !strings.Contains(said, "Input/output error") {
 		t.Fatalf("it said: %s", said)
 	}
 	d.environment = nil

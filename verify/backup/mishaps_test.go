@@ -41,12 +41,35 @@ func TestARunMakesUpForAnyObjectThatThePlaceHasLost(t *testing.T) {
 	s.admit(0, 3)
 	s.run("erase", "--prefix=patient/2/", "--yes", "--no-wait").succeeds("Erased")
 	v.backUp(s).succeeds(upToDate)
-	for _, pattern := range []string{"packs/*/*", "entries/*/*", "head", "erasures"} {
+	const copies = "Beginning a new full copy"
+	for pattern, remedy := range map[string]string{"packs/*/*": copies, "entries/*/*": copies, "head": "", "erasures": ""} {
 		names, _ := filepath.Glob(filepath.Join(v.place, pattern))
-		must(t, os.Truncate(names[len(names)-1], 70))
-		v.backUp(s, "--keep=0s").succeeds(upToDate)
+		if pattern == "entries/*/*" {
+			names = names[len(names)-1:]
+		}
+		for _, name := range names {
+			must(t, os.Truncate(name, 70))
+		}
+		if v.backUp(s).succeeds(remedy); remedy == copies {
+			v.backUp(s, "--keep=0s").succeeds(upToDate)
+		}
 		v.verify().succeeds("20 records")
 	}
+}
+
+func TestADeletedRecordLeavesTheBackupAfterTwiceAShortKeep(t *testing.T) {
+	t.Parallel()
+	s, v := startSite(t, cluster.Options{}), newVault(t)
+	s.admit(0, 10)
+	v.backUp(s).succeeds(upToDate)
+	s.do(clientv3.OpDelete("patient/", clientv3.WithPrefix()))
+	await(t, func() error {
+		v.backUp(s, "--keep=1s").succeeds(upToDate)
+		if _, err := os.Stat(v.place + "/packs/000000000000"); err == nil {
+			return errors.New("the first copy is still there")
+		}
+		return nil
+	})
 }
 
 func TestARestoredClusterUsesNoRevisionOfAnEarlierOne(t *testing.T) {

@@ -8,6 +8,7 @@
 //! | `e`, and more | [erasures](crate::erasure) | |
 //! | `d`, and more | [large deletes](crate::deletion) | |
 //! | `i`, and more | [request ids](crate::ids) | |
+//! | `J`         | [the revisions that `recover` left out](crate::salvage) | |
 //! | `k` + key   | [`Latest`]   |           |
 //! | `l`         | the state of [a load](crate::load) | |
 //! | `n`         | [how far the backup reaches](crate::backup_note) | |

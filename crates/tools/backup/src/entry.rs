@@ -24,7 +24,6 @@ const LATER_TO_FULL_MAX: u64 = 2;
 const LATER_BYTES_MIN: u64 = 4 << 30;
 /// What an entry counts as, for the time that fetching it takes. 4 GiB are then 36 busy hours.
 const ENTRY_BYTES: u64 = 32 << 10;
-const GENERATION_AGE_MIN: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Entry {
@@ -192,7 +191,7 @@ impl Entry {
         let Generation { whole, full_bytes, later_bytes, .. } = *self.generation();
         whole.is_some_and(|whole| {
             later_bytes > LATER_BYTES_MIN.max(LATER_TO_FULL_MAX * full_bytes)
-                || keep.is_some_and(|keep| now > whole + keep.max(GENERATION_AGE_MIN))
+                || keep.is_some_and(|keep| now > whole + keep)
         })
     }
 

@@ -49,6 +49,8 @@ const CHECK_PAUSE_MIN: Duration = Duration::from_secs(5);
 const CHECK_DIVISOR: u32 = 100;
 /// A run that has searched it once gives the search at its end this long.
 const LAST_CHECK_TIME: Duration = Duration::from_secs(5);
+/// Between two full copies of a follower, so that it can report that it is up to date.
+const COPY_PAUSE_MIN: Duration = Duration::from_secs(3);
 const STEPS_MAX: usize = 1024;
 
 pub struct Options {
@@ -338,7 +340,8 @@ impl Writer {
                     while seen[shard].pop_front_if(|it| self.draft.reach(shard, *it)).is_some() {}
                 }
                 _ = ticks.tick() => {
-                    if self.draft.is_generation_due(self.options.keep, self.clock.now()) {
+                    let rest = if self.options.follows { COPY_PAUSE_MIN } else { Duration::ZERO };
+                    if self.draft.is_generation_due(self.options.keep.map(|it| it.max(rest)), self.clock.now()) {
                         return Ok(Turn::GenerationDue);
                     }
                     if !self.draft.packs.is_empty() || committed.elapsed() >= IDLE_TIME {

@@ -369,6 +369,7 @@ impl Writer {
                 () = &mut stopped => return Ok(Turn::Interrupted),
             }
         }
+        drop((followers, check));
         if let Err(error) = self.config.fetch().await {
             say(format!(
                 "The backup's cluster.toml may be older than the committed one: {error:#}."

@@ -79,7 +79,7 @@ func ownPuts(r *record) []sighting {
 func TestRecordsAreThoseOfBenchAndShowDamage(t *testing.T) {
 	k := keyOf(12, 3)
 	value := k.appendValue(nil, 77, 21)
-	if got := k.String() + " " + hex.EncodeToString(value); got != "patient/37be58e8d7213bbc/3 4d00000000000000d6825a731c8342f60adae7ed83" {
+	if got := k.String() + " " + hex.EncodeToString(value); got != "blindlog-bench/37be58e8d7213bbc/3 4d00000000000000d6825a731c8342f60adae7ed83" {
 		t.Errorf("got %s", got)
 	}
 	if writer, intact := k.writerOf(value); writer != 77 || !intact {

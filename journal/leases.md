@@ -33,7 +33,7 @@ A grant names no key, so it cannot be routed. Under `dev`, `etcdctl lock a` and 
 | Grant and renew in every shard, each with its own expiry | One shard without a quorum fails every renewal. A late renewal can save the lease in one shard and not in another. |
 | **A home in shard 0, and copies that ask it** | Chosen. A copy whose time is up takes no more keys, and its leader asks the home. Every failure then makes keys late, and repairs itself. |
 
-The first put in another shard asks the home twice, before and after the copy is made, since a revoke may pass between.
+The first put in another shard asked the home twice, before and after the copy was made, since a revoke may pass between. That was not enough: see [ending leases](ending-leases.md).
 
 ## Rights
 

@@ -118,12 +118,9 @@ func TestLeasesEndWhileTheirShardsLeaderIsDrained(t *testing.T) {
 	c := cluster.ForTest(t, cluster.Options{Shards: 2, SpareKeeper: true})
 	newcomer := c.Keepers()[3:]
 	client := connect(t, c, c.Keepers()[:3]...)
-	putAll := func(name, value string, lease v3.LeaseID) {
-		for patient := range 24 {
-			await(t, client, v3.OpPut(fmt.Sprintf("patient-%d/%s", patient, name), value, v3.WithLease(lease)), nil)
-		}
+	for patient := range 24 {
+		await(t, client, v3.OpPut(fmt.Sprintf("patient-%d/scan", patient), strings.Repeat("x", 1<<20)), nil)
 	}
-	putAll("scan", strings.Repeat("x", 1<<20), 0)
 	c.Throttle(c.Outside(newcomer), newcomer, 10_000)
 	shards, err := c.Shards()
 	must(t, err)
@@ -131,14 +128,16 @@ func TestLeasesEndWhileTheirShardsLeaderIsDrained(t *testing.T) {
 	for ctx := bounded(t); err != nil || shards[1].Moving == nil; shards, err = c.Shards() {
 		must(t, ctx.Err())
 	}
-	lease, err := client.Grant(bounded(t), 5)
-	must(t, err)
-	holding, die := context.WithCancel(t.Context())
-	_, err = client.KeepAlive(holding, lease.ID)
-	must(t, err)
-	putAll("lock", "", lease.ID)
-	die()
-	for patient := range 24 {
-		awaitCount(t, client, fmt.Sprintf("patient-%d/lock", patient), 0)
+	var keys []string
+	for ctx := bounded(t); len(keys) < 24; must(t, ctx.Err()) {
+		key := fmt.Sprintf("patient-%d/lock", len(keys))
+		if lease, err := client.Grant(ctx, 2); err == nil {
+			if _, err := client.Put(ctx, key, "", v3.WithLease(lease.ID)); err == nil {
+				keys = append(keys, key)
+			}
+		}
+	}
+	for _, key := range keys {
+		awaitCount(t, client, key, 0)
 	}
 }

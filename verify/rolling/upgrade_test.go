@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"blindlog/verify/cluster"
+	"blindlog/verify/leased"
 	"blindlog/verify/load"
 	"blindlog/verify/trial"
 )
@@ -26,7 +27,7 @@ func TestNoClientNoticesAnUpgradeOrARollback(test *testing.T) {
 		test.Run(fmt.Sprint(max(shards, 1), " shards"), func(test *testing.T) {
 			test.Setenv("BLINDLOG_BIN", cluster.Binary())
 			options := trial.Options{WAN: true, Roaming: true, Shards: shards, Load: load.Options{Teams: 15, IDs: true}}
-			report, err := trial.Run(options, upgradeAfterARollback)
+			report, err := trial.Run(options, leased.Beside(upgradeAfterARollback))
 			test.Logf("%+v", report)
 			if err != nil {
 				test.Fatal(err)

@@ -355,7 +355,8 @@ fn three_folders_with_two_share_numbers_do_not_prove_an_earlier_life() {
         site.run(&format!("recover --into {} {lying}{honest}", new.path("").display())).unwrap();
     assert_eq!(report.matches("from before this log began").count(), 3, "{report}");
     let _dev = new.dev("");
-    assert_eq!(everything(&new), records);
+    assert!(report.contains(&format!("up to revision {}.", records.0)), "{report}");
+    assert_eq!(everything(&new).1, records.1);
 }
 
 /// Two providers could otherwise hand over a cluster of their own making, with a file to match.

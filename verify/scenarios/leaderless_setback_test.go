@@ -26,6 +26,11 @@ func TestTimeWithoutALeaderCountsAfterTheClockWasSetBack(t *testing.T) {
 	})
 }
 
+// OP11: as above, but no keeper sees the outage.
+func TestAnUnseenOutageCountsAfterTheClockWasSetBack(t *testing.T) {
+	outageAfterASetback(t, 365*24*time.Hour, killKeepers)
+}
+
 // No keeper runs during the outage, so none can tell it from a clock that is set.
 func TestAnOutageAsLongAsTheClocksErrorCounts(t *testing.T) {
 	outageAfterASetback(t, setbackAge+4*time.Second, killKeepers)

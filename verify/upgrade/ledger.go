@@ -151,6 +151,10 @@ func readAll(s *Site, keeper string, lost map[string]History) (map[string]Histor
 		group.Go(func() (err error) {
 			if histories[i], err = readHistory(ctx, client, partition, lost[partition].Newest); err == nil && lost == nil {
 				err = histories[i].watch(ctx, client, partition)
+			} else if err == nil {
+				if told := <-client.Watch(ctx, partition, clientv3.WithPrefix(), clientv3.WithRev(histories[i].Newest)); told.CompactRevision == 0 {
+					err = fmt.Errorf("a watch from a salvaged revision was told %+v", told)
+				}
 			}
 			if err != nil {
 				err = fmt.Errorf("%s: %w", partition, err)

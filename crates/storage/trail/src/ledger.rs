@@ -217,8 +217,11 @@ impl Ledger {
             steps += 1;
             let is_emptied = Account::of(tx, owner)?.emptied_before > extent.first;
             let unowned = extent.bytes.saturating_sub(sizes.values().sum());
-            let largest = sizes.iter().max_by_key(|it| it.1).filter(|it| *it.1 > unowned);
-            let loser = match largest.filter(|it| !is_old && !is_emptied && it.0 != owner) {
+            // Among accounts of about one size, the oldest page goes first.
+            let alike = sizes.get(owner).map_or(0, |own| own + own / 4);
+            let largest =
+                sizes.iter().max_by_key(|it| it.1).filter(|it| *it.1 > unowned.max(alike));
+            let loser = match largest.filter(|_| !is_old && !is_emptied) {
                 Some((name, _)) => {
                     let number = Account::take_page(tx, name)?;
                     extent.remove(tx, number, true)?;

@@ -78,8 +78,7 @@ fn the_oldest_pages_go_by_size_or_by_time_served_and_never_by_the_clock() {
         assert!(!found.is_broken);
         found.kept
     };
-    rig.execute((0..10).map(|it| page_of("ward", 1000 * it..1000 * (it + 1))).collect());
-    rig.commit();
+    filled(&mut rig);
     let all_bytes = rig.reader.usage().live_bytes;
     rig.now += Duration::from_hours(100_000);
     assert_eq!(lead(&mut rig, all_bytes, 50), 0..10);

@@ -152,7 +152,9 @@ fn starts_with_the_clocks_ahead_cost_no_history() {
 /// These are also the readings of a clock that fell behind, and made up for it during a restart.
 #[test]
 fn an_outage_that_no_keeper_saw_delays_expiry_by_no_more_than_its_length() {
-    for (ahead, outage) in [(10, 30u32), (10, 61), (50, 50), (100, 61)] {
+    for (ahead, outage) in
+        [(10, 30u32), (10, 61), (50, 50), (100, 61), (500_000, 30), (500_000, 900)]
+    {
         let mut rig = rig_after_a_setback(ahead);
         rig.now += outage * MINUTE;
         rig.settle();

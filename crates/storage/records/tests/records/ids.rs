@@ -261,7 +261,7 @@ fn ids_last_for_ten_minutes_of_service_whatever_the_clock_does_and_then_leave_no
     assert_eq!(rig.send(command), first);
     // The new leader does not know for how long the last one was idle.
     rig.serve_for(8 * MINUTE);
-    assert_eq!(rig.reader.snapshot().scan(b"i", Some(b"iu")).count(), 1);
+    assert_eq!(rig.reader.snapshot().scan(b"i", Some(b"j")).count(), 2);
     rig.rows();
 }
 

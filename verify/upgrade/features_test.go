@@ -3,6 +3,7 @@ package upgrade
 import (
 	"context"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -108,7 +109,14 @@ func TestAnOldBackupRestoresACluster(t *testing.T) {
 	c.must(c.Init("", false))
 	c.must(c.HandOut(Nodes...))
 	c.serve(Nodes...)
-	c.must(c.Administer(append([]string{"restore"}, old.Backup("--from")...)...))
+	// Its entries have no erasures, so it cannot do without their list.
+	restore, list := append([]string{"restore"}, old.Backup("--from")...), old.Backup("--from")[1]+"/erasures"
+	c.must(os.Rename(list, list+".away"))
+	if err := c.Administer(restore...); err == nil || !strings.Contains(err.Error(), "erasures is missing") {
+		t.Fatalf("a restore without the list of erasures: %v", err)
+	}
+	c.must(os.Rename(list+".away", list))
+	c.must(c.Administer(restore...))
 	client, err := c.Client("client", Keepers...)
 	c.must(err)
 	defer client.Close()

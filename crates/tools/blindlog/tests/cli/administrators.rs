@@ -187,6 +187,23 @@ fn revoking_earlier_certificates_ends_no_later_one_from_another_folder() {
     assert!(!is_served());
 }
 
+/// TC2
+#[test]
+fn nothing_is_issued_for_a_node_that_another_folder_has_replaced() {
+    let site = Site::new();
+    let _dev = site.dev("");
+    let stale = backup(&site);
+    let address = format!("127.0.0.1:{}", site.base_port + 30);
+    site.run(&format!("replace --node acceptor-3 --address {address}")).unwrap();
+    // Keepers that are slow to answer are not waited for.
+    eventually("a refusal", || {
+        stale.run("cert issue acceptor-3").is_err_and(|it| it.contains("has replaced acceptor-3"))
+    });
+    stale.run("cert issue acceptor-4 client").unwrap();
+    stale.run("fetch").unwrap();
+    stale.run("cert issue acceptor-3").unwrap();
+}
+
 /// A revocation from another folder would miss its certificates.
 #[test]
 fn nothing_is_issued_in_a_series_that_is_not_committed() {

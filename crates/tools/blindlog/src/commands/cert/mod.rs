@@ -112,6 +112,7 @@ pub async fn run(command: Command) -> Result<()> {
             }
             let issuer = Issuer::of(&cluster)?;
             bundle::check(&cluster)?;
+            check_none_is_replaced(&cluster, &names).await?;
             let cluster = with_latest_series(&cluster, &names).await?;
             let Issuer::Here(authority) = &issuer else {
                 return issuer.issue(&cluster, &names, lifetime.get());
@@ -169,6 +170,25 @@ async fn record(cluster: &Cluster, holders: &[&str]) -> Result<()> {
             "The cluster has no record of what was just issued, so for these names run `cert revoke \
              --earlier` in this folder only. The reason: {error}"
         ));
+    }
+    Ok(())
+}
+
+/// A node cannot start with a certificate of another generation than its own.
+async fn check_none_is_replaced(file: &Cluster, holders: &[&str]) -> Result<()> {
+    let nodes = Vec::from_iter(holders.iter().filter_map(|name| file.node(name)));
+    if nodes.is_empty() {
+        return Ok(());
+    }
+    let committed = Census::of_keepers(file).await.last_committed().await;
+    let Some(committed) = committed.filter(|it| it.version > file.version) else { return Ok(()) };
+    for node in nodes {
+        ensure!(
+            committed.node(&node.name).is_none_or(|it| it.generation == node.generation),
+            "nothing was issued, because another folder has replaced {} since this file was \
+             fetched. Run `blindlog fetch` first",
+            node.name
+        );
     }
     Ok(())
 }

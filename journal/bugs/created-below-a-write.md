@@ -10,4 +10,4 @@
 
 **Test.** `TestCreatedIsNeverBelowAnAcknowledgedWrite`.
 
-**Cost.** Go's client again needs a read's time for each watch that it resumes. Before the shortcut, [a thousand took 23 s across a WAN](../the-cost-of-a-request.md#a-thousand-watches); that was not measured again. It asks for the next watch only after `created`, and a resumed watch looks like a new one, so no answer can be both right and early.
+**Cost.** Go's client again needs a read's time for each watch that it resumes. Before the shortcut, [a thousand took 23 s across a WAN](../the-cost-of-a-request.md#a-thousand-watches); that was not measured again. It asks for the next watch only after `created`, and a resumed watch looks like a new one, so no answer can be both right and early. So promise W6 does not hold for Go's client across a WAN. `TestAThousandWatchesOfGosClientResumeQuicklyAcrossAWAN` shows it, and is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** Some 60 bytes for each call of the examples.
 
-**What is left.** A program that sends only the plain field still loses it there. No keeper can mend that: the call looks just like one without an id.
+**What is left.** A program that sends only the plain field still loses it there. No keeper can mend that: the call looks just like one without an id. `TestAPutWithOnlyThePlainIDIsAppliedOnceBehindTheProxy` shows it, and is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** For a shard that is sent such ids, up to 34 MiB of live bytes and some 15 MB of memory for good.
 
-**What is left.** With bounded room, an opaque id is forgotten in the end, and nothing then tells it from a new one.
+**What is left.** With bounded room, an opaque id is forgotten in the end, and nothing then tells it from a new one. `an_id_without_a_time_is_not_applied_again_once_its_room_was_needed` shows it, and is expected to fail.

@@ -90,3 +90,27 @@ func TestAWatchOfOneShardBehindTheProxyIsAnswered(t *testing.T) {
 		t.Error("the watch got neither an event nor an error")
 	}
 }
+
+// What is open of TB1: the proxy drops an id that is not repeated in `token`.
+func TestAPutWithOnlyThePlainIDIsAppliedOnceBehindTheProxy(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	timesApplied := func(client *clientv3.Client, key string) int64 {
+		for range 2 {
+			await(t, func(ctx context.Context) error {
+				_, err := client.Put(metadata.AppendToOutgoingContext(ctx, "blindlog-request-id", key), key, "")
+				return err
+			})
+		}
+		return do(t, client, clientv3.OpGet(key)).Get().Kvs[0].Version
+	}
+	direct, err := c.Client(c.Keepers()...)
+	must(t, err)
+	defer direct.Close()
+	if times := timesApplied(direct, "direct"); times != 1 {
+		t.Fatalf("with no proxy, the record has version %d", times)
+	}
+	if times := timesApplied(throughProxy(t, c), "proxied"); times != 1 {
+		t.Errorf("behind the proxy, a put with an id was applied %d times", times)
+	}
+}

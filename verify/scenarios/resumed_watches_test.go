@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -104,6 +105,29 @@ func TestCreatedIsNeverBelowAnAcknowledgedWrite(t *testing.T) {
 		created, err := createWatch(call, &pb.WatchCreateRequest{Key: []byte("quiet"), StartRevision: 1})
 		if must(t, err); created.Header.Revision < put.Header.Revision {
 			t.Fatalf("after a put at %d, a watch was created at %d", put.Header.Revision, created.Header.Revision)
+		}
+	}
+}
+
+// W6, open for Go's client. With a round trip for each watch, the lag alone makes 25 s.
+func TestAThousandWatchesOfGosClientResumeQuicklyAcrossAWAN(t *testing.T) {
+	t.Parallel()
+	const watches, lag, limit = 1000, 25 * time.Millisecond, 5 * time.Second
+	c := cluster.ForTest(t, cluster.Options{})
+	client := connect(t, c, c.Keepers()[1])
+	put, err := client.Put(patiently(t), "k", "")
+	must(t, err)
+	call, err := pb.NewWatchClient(client.ActiveConnection()).Watch(patiently(t))
+	must(t, err)
+	c.Lag(c.Keepers(), c.Nodes, lag)
+	began := time.Now()
+	for number := range watches {
+		told, err := createWatch(call, &pb.WatchCreateRequest{Key: []byte("quiet"), StartRevision: put.Header.Revision})
+		if must(t, err); !told.Created || told.Canceled {
+			t.Fatalf("a watch was told %v", told)
+		}
+		if time.Since(began) > limit {
+			t.Fatalf("watches resume too slowly: %d of %d in %v", number, watches, limit)
 		}
 	}
 }

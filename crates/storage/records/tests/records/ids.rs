@@ -477,6 +477,21 @@ fn an_id_without_a_time_is_kept_until_its_room_is_needed() {
     rig.rows();
 }
 
+/// What is open of K112.
+#[test]
+#[should_panic(expected = "a late retry was applied again")]
+fn an_id_without_a_time_is_not_applied_again_once_its_room_was_needed() {
+    let (mut rig, command) = (Rig::new(FOREVER), with_id("x", &put("a", "old")));
+    let limits = IdLimits { spare_bytes: 8 << 10, ..IdLimits::default() };
+    rig.lead_with(Records::new(FOREVER).with_id_limits(limits));
+    rig.send(command.clone()).unwrap();
+    rig.execute((0..2000).map(|id| with_id(id, &put("a", "new"))).collect());
+    rig.serve_for(12 * MINUTE);
+    assert_eq!(rig.revision(), 2002);
+    let outcome = rig.send(command);
+    assert_eq!(rig.revision(), 2002, "a late retry was applied again: {outcome:?}");
+}
+
 /// K141
 #[test]
 fn a_leader_whose_clock_is_days_behind_takes_new_ids() {

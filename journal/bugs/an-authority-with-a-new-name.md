@@ -1,4 +1,4 @@
-# An authority with a new name was taken for the old one (TC4)
+# An authority with a new name was taken for the old one (TC4, TF2)
 
 **Who found it.** An independent check of the operator's tools.
 
@@ -6,8 +6,8 @@
 
 **Cause.** Authorities were compared by their keys, but a certificate names its issuer. For the same reason, new certificates were issued under the first name that had the key.
 
-**Fix.** An authority's id covers its name too, and the last certificate of a key issues.
+**Fix.** Nodes also report their authority's name, and the last certificate of a key issues.
 
-**Cost.** Nodes of 0.2.0 report the former ids. Until they run 0.3.0, `cert list` shows them as behind, and they count as such for `retire-authorities`.
+**A wrong first fix** put the name into the id that nodes already report. An independent check of it showed that every node of 0.2.0 then counted as behind (TF2). Such a node is now judged by the key alone.
 
-**Test.** `a_ca_with_the_same_key_and_a_new_name_is_another_authority`.
+**Test.** `a_ca_with_the_same_key_and_a_new_name_is_another_authority`, and `a_node_that_tells_no_name_is_judged_by_the_key`.

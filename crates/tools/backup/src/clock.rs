@@ -1,7 +1,7 @@
 //! The [`Clock`] by which a writer dates what it stores. It is this machine's, unless most keepers
 //! contradict that.
 
-use std::collections::VecDeque;
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -17,7 +17,8 @@ const SKEW_MAX: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Clock {
-    readings: Mutex<VecDeque<Reading>>,
+    /// The last of each keeper.
+    readings: Mutex<HashMap<String, Reading>>,
     last: Mutex<Time>,
 }
 
@@ -34,24 +35,25 @@ impl Clock {
         let asked = Instant::now();
         let listed = source.list_erasures(from).await?;
         if listed.now_ms != 0 {
-            self.note(Time(listed.now_ms), asked);
+            self.note(&listed.keeper, Time(listed.now_ms), asked);
         }
         Ok(listed)
     }
 
     pub fn now(&self) -> Time {
         let readings = self.readings.lock();
-        let median = |since: fn(&Reading) -> Instant| {
-            let mut times = Vec::from_iter(readings.iter().map(|it| it.time + since(it).elapsed()));
-            times.sort_unstable();
-            times.get(times.len() / 2).copied()
+        let (own, majority) = (Time::now(), readings.len() / 2 + 1);
+        let spans = || {
+            readings
+                .values()
+                .map(|it| (it.time + it.answered.elapsed(), it.time + it.asked.elapsed()))
         };
-        match (median(|it| it.answered), Time::now(), median(|it| it.asked)) {
-            (Some(least), own, Some(most)) if own < least - SKEW_MAX || own > most + SKEW_MAX => {
-                least
-            }
-            (_, own, _) => own,
-        }
+        let ahead = Vec::from_iter(spans().filter(|it| own < it.0 - SKEW_MAX).map(|it| it.0));
+        let behind = Vec::from_iter(spans().filter(|it| own > it.1 + SKEW_MAX).map(|it| it.0));
+        // No tick is ever taken back, so one keeper alone cannot put the time forward.
+        let later = ahead.iter().min().filter(|_| ahead.len() >= majority.max(2));
+        let earlier = behind.iter().max().filter(|_| behind.len() >= majority);
+        *later.or(earlier).unwrap_or(&own)
     }
 
     /// Like [`now`](Self::now), but later than every earlier tick. So ticks give the order of
@@ -67,10 +69,10 @@ impl Clock {
         *last = time.max(*last);
     }
 
-    fn note(&self, time: Time, asked: Instant) {
-        let mut readings = self.readings.lock();
-        readings.push_front(Reading { time, asked, answered: Instant::now() });
-        readings.truncate(READINGS);
+    fn note(&self, keeper: &str, time: Time, asked: Instant) {
+        self.readings
+            .lock()
+            .insert(keeper.into(), Reading { time, asked, answered: Instant::now() });
     }
 }
 
@@ -85,12 +87,24 @@ mod tests {
         let (clock, own) = (Clock::default(), Time::now());
         let days = |time: Time| (time.0 - own.0) / DAY.as_millis() as u64;
         let read = |ahead: [u32; 3]| {
-            ahead.repeat(3).into_iter().for_each(|it| clock.note(own + DAY * it, Instant::now()));
+            for (keeper, days) in ["a", "b", "c"].into_iter().zip(ahead) {
+                clock.note(keeper, own + DAY * days, Instant::now());
+            }
             (days(clock.now()), clock.tick())
         };
         assert_eq!(read([0, 5, 0]).0, 0);
         let (ahead, early) = read([2, 2, 0]);
         let (right, late) = read([0, 0, 0]);
         assert!((ahead, right) == (2, 0) && early < late);
+    }
+
+    #[test]
+    fn one_keeper_does_not_put_the_time_forward_however_often_it_answers() {
+        let (clock, own) = (Clock::default(), Time::now());
+        for other in ["b", "c", "c"] {
+            (0..READINGS).for_each(|_| clock.note("a", own + 2 * DAY, Instant::now()));
+            assert!(clock.tick() < own + DAY);
+            clock.note(other, Time::now(), Instant::now());
+        }
     }
 }

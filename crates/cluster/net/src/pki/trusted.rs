@@ -3,7 +3,7 @@
 use std::io::ErrorKind;
 use std::path::Path;
 
-use config::{Cluster, KeyId};
+use config::Cluster;
 use rustls::pki_types::CertificateDer;
 
 use super::{AUTHORITY, certificate_path, key_path, read_certificates};
@@ -31,8 +31,8 @@ pub fn has_outside_authority(cluster: &Cluster) -> bool {
     requests::folder(cluster).exists() && !key_path(cluster, AUTHORITY).exists()
 }
 
-pub fn issuing_authority(cluster: &Cluster) -> Result<KeyId> {
-    summary::authority_id(&last(cluster)?)
+pub fn issuing_authority(cluster: &Cluster) -> Result<summary::AuthorityId> {
+    summary::AuthorityId::of(&last(cluster)?)
 }
 
 pub fn retire_earlier_authorities(cluster: &Cluster) -> Result<()> {

@@ -73,7 +73,7 @@ pub fn list_erasures(view: &impl View, from: u64) -> Result<ErasuresResponse, Er
         more: end < done,
         begun,
         under_way: list(done..begun.min(done + LISTED_MAX))?,
-        now_ms: 0,
+        ..Default::default()
     })
 }
 

@@ -26,7 +26,7 @@ pub async fn show(cluster: &Cluster) -> Result<()> {
             (shown.expires_soon(), "EXPIRES SOON"),
             (shown.key != latest.key, "lacks its latest certificate"),
             (shown.trusts != latest.trusts, "lacks the latest ca.pem"),
-            (shown.authority != authority, "from an earlier authority"),
+            (!shown.is_from(authority), "from an earlier authority"),
         ];
         let notes: Vec<_> = notes.into_iter().filter_map(|(is, note)| is.then_some(note)).collect();
         [holder.into(), shown.key.to_string(), shown.expiry_date(), notes.join("; ")]

@@ -149,7 +149,7 @@ pub async fn authorities(cluster: &Cluster) -> Result<()> {
     bundle::check(cluster)?;
     let census = await_answers(cluster, |_| true).await;
     let (in_use, authority) = (list::in_use(&census), pki::issuing_authority(cluster)?);
-    let is_earlier = |certificate: &Summary| certificate.authority != authority;
+    let is_earlier = |certificate: &Summary| !certificate.is_from(authority);
     for holder in pki::holders(cluster) {
         let latest = Summary::of_holder(cluster, holder).ok();
         ensure!(

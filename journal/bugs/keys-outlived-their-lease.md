@@ -6,7 +6,7 @@
 
 **Cause.** A copy asked the home whether its id existed, and took the new lease for its own.
 
-**Fix.** A copy that hears of another grant deletes its keys first. One from before the upgrade has no number, and still keeps them: it may have the new lease's keys too.
+**Fix.** A copy that hears of another grant deletes its keys first. One whose lease ended before the upgrade has no number, and still keeps them: it may have the new lease's keys too.
 
 **Test.** `leases_in_shards.rs`, with the mutant `copy-adopts-a-later-grant`.
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	v3 "go.etcd.io/etcd/client/v3"
 
 	"blindlog/verify/cluster"
@@ -34,7 +35,7 @@ func succeeds(t *testing.T, next func() string) string {
 }
 
 func TestLocksHonourRequestIDs(t *testing.T) {
-	client := connect(t, cluster.ForTest(t, cluster.Options{Shards: 2}))
+	client := connect(t, cluster.ForTest(t, cluster.Options{}))
 	grantAll(t, client, 1, 2)
 	call := func(id, method string, request ...any) func() string {
 		return begin(t, underID(bounded(t), id), client, lock+method, request...)
@@ -54,6 +55,10 @@ func TestLocksHonourRequestIDs(t *testing.T) {
 	awaitCount(t, client, "ward/", 2)
 	giveUp()
 	awaitCount(t, client, "ward/", 1)
+	last, err := client.Put(bounded(t), "other", "")
+	must(t, err)
+	_, err = client.Compact(bounded(t), last.Header.Revision)
+	must(t, err)
 	nextTry := call("waiter", "Lock", "ward", 2)
 	awaitCount(t, client, "ward/", 2)
 	succeeds(t, call("last", "Unlock", "ward/1"))
@@ -111,4 +116,21 @@ func TestAnElectionsObserverGetsEachValueAndItsTrailEachCall(t *testing.T) {
 	_, err = client.Revoke(bounded(t), 1)
 	must(t, err)
 	awaitCount(t, client, "chief/", 0)
+}
+
+func TestTwoLocksOfOneLeaseThatAreGivenUpHoldNothing(t *testing.T) {
+	c := cluster.ForTest(t, cluster.Options{})
+	client := connect(t, c, c.Keepers()[0])
+	grantAll(t, client, 1)
+	c.Acceptors().Freeze()
+	for range 2 {
+		hasty, giveUp := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		client.ActiveConnection().Invoke(hasty, lock+"Lock", &pb.StatusRequest{XXX_unrecognized: []byte(fields("ward", 1))}, &pb.CompactionResponse{})
+		giveUp()
+	}
+	// The keeper refuses this by itself, and so has read the cancellations before it.
+	begin(t, bounded(t), client, election+"Resign")()
+	c.Acceptors().Thaw()
+	await(t, client, v3.OpPut("other", ""), nil)
+	awaitCount(t, client, "ward/", 0)
 }

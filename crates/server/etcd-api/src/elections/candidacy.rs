@@ -4,6 +4,9 @@
 //! The tries of a call go through the same rounds. In each, the key **enters** under one request id,
 //! and **takes** the lead or **leaves** under a second. So all tries agree on which it did: a late one
 //! neither enters again after the lead was taken, nor removes the key that another has returned.
+//!
+//! An even round enters only if the key is absent. Otherwise it is another call's with that lease, and
+//! the next round puts it again, unless this call has been given up by then.
 
 use std::future::pending;
 
@@ -16,7 +19,7 @@ use etcd_proto::*;
 use records::leases::HOME;
 use records::leases::steps::{self, Stop};
 use tokio::sync::oneshot;
-use tonic::Status;
+use tonic::{Code, Status};
 use trail::Action;
 
 use super::{Election, Found, by_age, created_at, delete, guard, is_passing, operations, txn};
@@ -64,7 +67,18 @@ impl Candidacy {
             self.request.lease = self.election.connection.grant(grant, id).await?.id;
         }
         while !self.caller.is_closed() {
-            let mut place = self.enter().await?;
+            let mut place = match self.enter().await {
+                Ok(Some(place)) => place,
+                Ok(None) => {
+                    self.round += 1;
+                    continue;
+                }
+                Err(error) if error.code() == Code::AlreadyExists => {
+                    self.pass_compacted_round(error).await?;
+                    continue;
+                }
+                Err(error) => return Err(error),
+            };
             let taken = match self.wait(&mut place).await {
                 Ok(found) => self.take(&place.record, found).await,
                 Err(error) => Err(error),
@@ -78,7 +92,7 @@ impl Candidacy {
                     ));
                 }
                 Ok(Some(_)) => return Err(expired()),
-                Ok(None) => self.round += 1,
+                Ok(None) => self.begin_again(),
                 Err(error) => {
                     let has_left = !place.is_ours || self.leave(&place.record).await;
                     return Err(if has_left { error } else { errors::unknown_outcome() });
@@ -88,14 +102,34 @@ impl Candidacy {
         Err(errors::not_begun())
     }
 
+    fn begin_again(&mut self) {
+        self.round = (self.round + 1).next_multiple_of(2);
+    }
+
+    /// The record of this round's entry is `gone` from the history. What became of it is still known.
+    async fn pass_compacted_round(&mut self, gone: Status) -> Result<(), Status> {
+        let lost = KeyValue { key: self.key(), create_revision: -1, ..Default::default() };
+        let unfound = Found { succeeded: false, revision: 0, responses: Vec::new() };
+        if let Some(taken) = self.take(&lost, unfound).await? {
+            return Err(if taken.succeeded { gone } else { expired() });
+        }
+        self.begin_again();
+        Ok(())
+    }
+
+    fn key(&self) -> Bytes {
+        let CampaignRequest { name, lease, .. } = &self.request;
+        let suffix = format!("/{}{:x}", if *lease < 0 { "-" } else { "" }, lease.unsigned_abs());
+        [name, suffix.as_bytes()].concat().into()
+    }
+
     /// A call without an id gets one here, so that it can learn what became of an entry that timed out.
-    async fn enter(&self) -> Result<Place, Status> {
-        let (election, CampaignRequest { name, lease, value }) =
-            (&self.election, self.request.clone());
-        let suffix = format!("/{}{:x}", if lease < 0 { "-" } else { "" }, lease.unsigned_abs());
-        let key = Bytes::from([&name, suffix.as_bytes()].concat());
+    async fn enter(&self) -> Result<Option<Place>, Status> {
+        let (election, key, lease) = (&self.election, self.key(), self.request.lease);
+        let value = self.request.value.clone();
         let put = RequestPut(PutRequest { key: key.clone(), value, lease, ..Default::default() });
-        let entry = txn(None, [put, RequestRange(only(&key))]);
+        let if_absent = self.round.is_multiple_of(2).then(|| created_at(&key, 0));
+        let entry = txn(if_absent, [put, RequestRange(only(&key))]);
         let id = election.id.unwrap_or_else(|| election.new_id()).of_step(2 * self.round);
         let send = || election.transact(&entry, Some(id));
         let entering = async {
@@ -108,8 +142,7 @@ impl Candidacy {
             }
         };
         let found = election.audited(Action::Write, (&key, &[]), entering).await?;
-        let record = found.record(1).ok_or_else(errors::unknown_outcome)?.clone();
-        Ok(Place { is_ours: record.version == 1, record })
+        Ok(found.record(1).cloned().map(|record| Place { is_ours: record.version == 1, record }))
     }
 
     /// Waits until no key is ahead, or its own is gone. It has `succeeded` in the first case.

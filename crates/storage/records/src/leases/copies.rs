@@ -4,7 +4,7 @@ use bytes::Bytes;
 use store::Error;
 
 use super::rows::Lease;
-use super::{Leasing, Reply, differ};
+use super::{LOADED, Leasing, Reply, differ};
 use crate::{Failure, Rejection};
 
 impl Leasing<'_> {
@@ -19,6 +19,8 @@ impl Leasing<'_> {
 
     pub(super) fn doubt(&mut self, id: i64, revoker: Bytes) -> Result<Reply, Error> {
         if let Some(mut copy) = Lease::load(self.tx, id)?.filter(|it| it.next_key.is_none()) {
+            // One from before the upgrade is of the lease that is closing, and so of no later one.
+            copy.grant = copy.grant.max(LOADED);
             if !revoker.is_empty() {
                 copy.revoker = revoker;
             }

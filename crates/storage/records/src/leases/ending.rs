@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use super::rows::{self, Lease, Progress};
-use super::{Actor, HOME, LEASE_WEIGHT_MAX, Leasing, Reply, clock};
+use super::{Actor, HOME, LEASE_WEIGHT_MAX, LOADED, Leasing, Reply, clock};
 use crate::rows::{Counters, KEY_BYTES_MAX, Latest, inconsistent};
 use crate::write::Writing;
 use crate::{Failure, Rejection};
@@ -66,7 +66,8 @@ impl Leasing<'_> {
     }
 
     pub(super) fn end_grant(&mut self, id: i64, grant: u64, ticket: u64) -> Result<Reply, Failure> {
-        let lease = Lease::load(self.tx, id)?.filter(|it| it.grant == grant);
+        let lease =
+            Lease::load(self.tx, id)?.filter(|it| it.grant.max(LOADED) == grant.max(LOADED));
         match lease.filter(|it| self.tx.shard() != HOME || it.ticket == ticket) {
             Some(lease) => self.end(lease),
             None => Ok(Reply::default()),

@@ -315,3 +315,19 @@ fn a_lease_that_does_not_fit_on_the_disks_holds_up_no_other() {
     rig.do_tasks();
     assert!(keys.clone().all(|it| !rig.has(it)));
 }
+
+#[test]
+fn a_copy_from_before_the_upgrade_leaves_no_key_to_a_later_lease() {
+    let mut rig = Rig::of_shard(1);
+    let tell = |rig: &mut Rig, grant| {
+        // A ticket is its slot's number and two.
+        let ticket = rig.reader.applied().0 + 1;
+        rig.call(Call::Copy { id: 1, left_ms: Some(60_000), grant, ticket }).unwrap();
+        rig.write(leased(grant, 1)).unwrap();
+    };
+    rig.call(Call::Ask { id: 1 }).unwrap();
+    tell(&mut rig, 0);
+    rig.call(Call::Doubt { id: 1, revoker: Bytes::new() }).unwrap();
+    tell(&mut rig, 9);
+    assert!(!rig.has(0) && rig.has(9));
+}

@@ -12,25 +12,22 @@ use crate::Place;
 
 pub struct Owners {
     file: PathBuf,
-    place: String,
+    place: Place,
 }
 
 impl Owners {
-    pub fn of(place: &Place, key_file: &Path) -> Result<Self> {
-        let place = match place {
-            Place::Folder(folder) => format!("{:?}", std::path::absolute(folder)?),
-            Place::S3 { .. } => format!("{:?}", place.to_string()),
-        };
-        Ok(Self { file: key_file.with_added_extension("places"), place })
+    pub fn of(place: &Place, key_file: &Path) -> Self {
+        Self { file: key_file.with_added_extension("places"), place: place.clone() }
     }
 
     pub fn add(&self, cluster: ClusterId) -> Result<()> {
         if self.read()?.contains(&cluster.to_string()) {
             return Ok(());
         }
+        let line = format!("{cluster} {}\n", self.name()?);
         let append = || {
             let mut file = OpenOptions::new().create(true).append(true).open(&self.file)?;
-            file.write_all(format!("{cluster} {}\n", self.place).as_bytes())?;
+            file.write_all(line.as_bytes())?;
             file.sync_all()
         };
         append().with_context(|| format!("cannot write {}", self.file.display()))
@@ -56,6 +53,36 @@ impl Owners {
             text => text.with_context(|| format!("cannot read {}", self.file.display()))?,
         };
         let lines = text.lines().filter_map(|it| it.trim().split_once(' '));
-        Ok(lines.filter(|it| it.1 == self.place).map(|it| it.0.to_owned()).collect())
+        let name = self.name()?;
+        Ok(lines.filter(|it| it.1 == name).map(|it| it.0.to_owned()).collect())
+    }
+
+    /// A folder must exist by now.
+    fn name(&self) -> Result<String> {
+        Ok(match &self.place {
+            Place::Folder(folder) => {
+                format!("{:?}", folder.canonicalize().with_context(|| self.place.to_string())?)
+            }
+            Place::S3 { .. } => format!("{:?}", self.place.to_string()),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_is_known_by_any_of_its_paths() {
+        let root = tempfile::tempdir().unwrap();
+        let path = |name| root.path().join(name);
+        fs::create_dir(path("vault")).unwrap();
+        std::os::unix::fs::symlink("vault", path("link")).unwrap();
+        let owners = |name| Owners::of(&Place::Folder(path(name)), &path("key"));
+        owners("vault").add(ClusterId(1)).unwrap();
+        for name in ["vault/", "vault/../vault", "link"] {
+            owners(name).check(ClusterId(1)).unwrap();
+            assert!(owners(name).check(ClusterId(2)).is_err(), "{name}");
+        }
     }
 }

@@ -53,7 +53,7 @@ pub async fn run(args: Args) -> Result<()> {
         say(Archive::open(args.to, &args.key_file).await?.configuration().await?.trim_end());
         return Ok(());
     }
-    let owners = Owners::of(&args.to, &args.key_file)?;
+    let owners = Owners::of(&args.to, &args.key_file);
     if args.verify {
         let archive = Archive::open(args.to, &args.key_file).await?;
         let Verified { cluster, bytes, records, spans } = backup::verify(archive, say).await?;

@@ -42,7 +42,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     args.prefix.iter().try_for_each(|it| args.guard.check(it))?;
     let cluster = Cluster::load(&args.config)?;
-    let owners = Owners::of(&args.from, &args.key_file)?;
+    let owners = Owners::of(&args.from, &args.key_file);
     let mut plan = Plan::make(Archive::open(args.from, &args.key_file).await?, args.at).await?;
     owners.check(plan.cluster)?;
     plan.honour_erasures_of(&cluster).await?;

@@ -4,7 +4,9 @@
 //! a [`Wanted`]. For as long as that lives the keeper fetches the values, and once they have come
 //! they stay in memory. So the next try finds them, and a request that ends leaves nothing behind.
 //!
-//! They are not written from here, since each that came out of turn would begin a file of its own.
+//! Requests take turns by bytes, so a small one never waits for all of a large one's values.
+//!
+//! The values are not written from here, since each that came out of turn would begin a file of its own.
 //! The refill brings them again. See `journal/serve-first.md`.
 
 use std::collections::BTreeMap;
@@ -19,8 +21,14 @@ use paxos::{Address, Slot};
 
 /// Twice the largest response. Values beyond this are not fetched until other requests have ended.
 const BYTES_MAX: u64 = 512 << 20;
+/// So much more is kept for the [`FIRST_BYTES`] of each request, which large ones must not shut out.
+const RESERVE_BYTES: u64 = 64 << 20;
+const FIRST_BYTES: u64 = 8 << 20;
 /// What a value takes here besides its bytes.
 const WANT_BYTES: u64 = 256;
+
+/// A value's place in the queue: the bytes that come before it, and a serial number to break ties.
+type Turn = (u64, u64);
 
 #[derive(Clone, Default)]
 pub struct Demand(Arc<Mutex<Wants>>);
@@ -33,8 +41,10 @@ pub struct Wanted(BTreeMap<Address, Arc<Hold>>);
 #[derive(Default)]
 struct Wants {
     by_address: BTreeMap<Address, Want>,
-    /// Those that have not come, by their serial numbers.
-    awaited: BTreeMap<u64, Address>,
+    /// Those that have not come.
+    awaited: BTreeMap<Turn, Address>,
+    /// The bytes of the furthest turn that has been taken. A new request's turns begin there.
+    front: u64,
     next_serial: u64,
     bytes: u64,
 }
@@ -43,6 +53,8 @@ struct Want {
     value: ValueRef,
     /// That of its first hold.
     serial: u64,
+    /// The earliest that any request has given it.
+    turn: Turn,
     body: Option<Sealed>,
     holds: Vec<(u64, Option<Waker>)>,
 }
@@ -56,7 +68,12 @@ struct Hold {
 impl Demand {
     /// `values` must be committed.
     pub fn want(&self, values: impl IntoIterator<Item = ValueRef>) -> Wanted {
-        let holds = values.into_iter().filter_map(|value| self.hold(value));
+        let mut bytes = 0;
+        let holds = values.into_iter().filter_map(|value| {
+            let bytes_before = bytes;
+            bytes += cost(&value);
+            self.hold(value, bytes_before)
+        });
         Wanted(holds.map(|hold| (hold.address, Arc::new(hold))).collect())
     }
 
@@ -69,11 +86,16 @@ impl Demand {
         self.0.lock().next_serial
     }
 
-    /// The first value from this serial number on that has not come, and its own number.
-    pub fn awaited_from(&self, serial: u64) -> Option<(u64, ValueRef)> {
-        let wants = self.0.lock();
-        let (&serial, address) = wants.awaited.range(serial..).next()?;
-        Some((serial, wants.by_address[address].value.clone()))
+    /// The next value from `cursor` on that has not come, of those with serial numbers below
+    /// `serial_end`. Moves `cursor` past all that it has looked at.
+    pub fn take_turn(&self, cursor: &mut Turn, serial_end: u64) -> Option<ValueRef> {
+        let Wants { awaited, by_address, front, .. } = &mut *self.0.lock();
+        let want = awaited.range(*cursor..).find_map(|(&(bytes, serial), address)| {
+            *cursor = (bytes, serial + 1);
+            Some(&by_address[address]).filter(|it| it.serial < serial_end)
+        })?;
+        *front = want.turn.0.max(*front);
+        Some(want.value.clone())
     }
 
     /// Takes those of `values` that are awaited, and sealed under the keys that their rows have.
@@ -84,7 +106,7 @@ impl Demand {
             let Some(want) = wants.by_address.get_mut(address) else { continue };
             let is_its = body.fingerprint() == Some(want.value.key.fingerprint())
                 && body.len() == want.value.len as usize;
-            if is_its && wants.awaited.remove(&want.serial).is_some() {
+            if is_its && wants.awaited.remove(&want.turn).is_some() {
                 want.body = Some(body.clone());
                 wakers.extend(want.holds.iter_mut().filter_map(|(_, waker)| waker.take()));
             }
@@ -97,18 +119,25 @@ impl Demand {
         Some(Value { address, body })
     }
 
-    fn hold(&self, value: ValueRef) -> Option<Hold> {
+    fn hold(&self, value: ValueRef, bytes_before: u64) -> Option<Hold> {
         let wants = &mut *self.0.lock();
         let (address, serial) = (value.address, wants.next_serial);
+        let turn = (wants.front + bytes_before, serial);
+        let is_early = bytes_before + cost(&value) <= FIRST_BYTES;
+        let bytes_max = BYTES_MAX + if is_early { RESERVE_BYTES } else { 0 };
         let want = match wants.by_address.entry(address) {
             Entry::Occupied(want) => want.into_mut(),
-            Entry::Vacant(_) if wants.bytes + cost(&value) > BYTES_MAX => return None,
+            Entry::Vacant(_) if wants.bytes + cost(&value) > bytes_max => return None,
             Entry::Vacant(place) => {
                 wants.bytes += cost(&value);
-                wants.awaited.insert(serial, address);
-                place.insert(Want { value, serial, body: None, holds: Vec::with_capacity(1) })
+                wants.awaited.insert(turn, address);
+                place.insert(Want { value, serial, turn, body: None, holds: Vec::with_capacity(1) })
             }
         };
+        if turn < want.turn && wants.awaited.remove(&want.turn).is_some() {
+            wants.awaited.insert(turn, address);
+            want.turn = turn;
+        }
         want.holds.push((serial, None));
         wants.next_serial += 1;
         Some(Hold { demand: self.clone(), address, serial })
@@ -165,7 +194,7 @@ impl Drop for Hold {
         want.holds.remove(want.position_of(self));
         if want.holds.is_empty() {
             wants.bytes -= cost(&want.value);
-            wants.awaited.remove(&want.serial);
+            wants.awaited.remove(&want.turn);
             wants.by_address.remove(&self.address);
         }
     }

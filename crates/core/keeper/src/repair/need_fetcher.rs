@@ -94,7 +94,6 @@ mod tests {
 
     /// CO3. The range may have the small request's value too, or take all the memory.
     #[test]
-    #[should_panic(expected = "waits behind the range")]
     fn a_small_request_does_not_wait_for_the_values_of_a_large_range() {
         for (range, small) in [(0..200, 1000), (0..200, 199), (0..600, 1000)] {
             let (demand, mut urgent) = (Demand::default(), Urgent::<NeededValues>::default());

@@ -1,4 +1,4 @@
-//! An [`Urgent`] pull gets the values that requests wait for, oldest request first.
+//! An [`Urgent`] pull gets the values that requests wait for, from each request in turn.
 //!
 //! It has a window of its own. So it never waits for a page of the refill to end, and its many small
 //! pages never take the place of the refill's large ones.
@@ -22,8 +22,8 @@ pub(crate) struct Urgent<K: Kind> {
     pub pull: Pull<K>,
     /// Those in the pull's pages.
     asked: BTreeMap<Address, ValueRef>,
-    /// The serial number at which the next page begins.
-    cursor: u64,
+    /// The turn at which the next page begins.
+    cursor: (u64, u64),
     /// The demand's next serial number when the last round began, and when this one did.
     rounds: [u64; 2],
     next_round_at: Duration,
@@ -53,17 +53,15 @@ impl<K: Kind<Wanted = ValueRef>> Urgent<K> {
         self.pull.take_done().for_each(|address| _ = self.asked.remove(&address));
         if plan.now >= self.next_round_at {
             self.next_round_at = plan.now + plan.timing.heartbeat * ROUND_HEARTBEATS;
-            (self.cursor, self.rounds) = (0, [self.rounds[1], demand.next_serial()]);
+            (self.cursor, self.rounds) = ((0, 0), [self.rounds[1], demand.next_serial()]);
         }
         let end = if is_second { self.rounds[0] } else { u64::MAX };
         self.pull.poll(offers, plan, |bytes_max| {
             let (mut page, mut bytes) = (Vec::new(), 0);
             while bytes < bytes_max
                 && page.len() < PAGE_VALUES_MAX
-                && let Some((serial, value)) =
-                    demand.awaited_from(self.cursor).filter(|it| it.0 < end)
+                && let Some(value) = demand.take_turn(&mut self.cursor, end)
             {
-                self.cursor = serial + 1;
                 if self.asked.insert(value.address, value.clone()).is_none() {
                     bytes += weight(&value);
                     page.push(value);

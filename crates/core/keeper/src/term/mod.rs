@@ -483,9 +483,8 @@ impl Term {
         }
         // Values then come from three acceptors each and not from all, and only those that live. But
         // their keys take a pass over the index, so a keeper that is whole and has one goes without.
-        let is_far =
-            self.leader.committed_before() - end > cx.settings.tuning.window_slots as u64 / 16;
-        if is_far && (end == Slot(0) || !cx.log.reader().is_whole()) {
+        let is_behind = self.leader.committed_before() > end;
+        if is_behind && (end == Slot(0) || !cx.log.reader().is_whole()) {
             self.leader.fetch_values_later();
         }
         let since = stuck.take().map_or(cx.now, |(_, since)| since);

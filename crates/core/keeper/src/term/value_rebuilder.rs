@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use dealing::{Dealer, RebuiltValue, Value, ValueRef};
 use paxos::messages::Fragments;
-use paxos::{AcceptorId, Address, Fragment, Leader, MemberId};
+use paxos::{AcceptorId, AcceptorSet, Address, Fragment, Leader, MemberId};
 use store::{FoundValues, Reader, ValueSearch};
 
 use super::context::Context;
@@ -52,6 +52,8 @@ struct Sweep {
     next_page: Vec<ValueRef>,
     pull: Pull<FragmentsOfValues>,
     deliveries: Deliveries,
+    /// It goes to each one's gap only once, so that a liar cannot keep restarting it.
+    favoured: AcceptorSet,
     pace: Option<Pace>,
 }
 
@@ -201,12 +203,36 @@ impl Sweep {
         if cx.log.reader().is_whole() {
             return *self = Self { is_searching: self.is_searching, ..Self::default() };
         }
+        self.go_to_awaited_gap(leader, cx);
         self.search(leader, cx);
         self.fetch(leader, cx);
         // A write that failed would close this store, and those of the disk's other shards.
         let (values, reader) = (self.pull.take_values(), cx.log.reader());
         if reader.can_take_values(values.iter().map(|it| it.body.len() as u64).sum()) {
             reader.supply(values);
+        }
+    }
+
+    /// If clients wait for an acceptor to be backfilled, this sweep ends, and the next begins at that
+    /// acceptor's gap. The latest gap has the fewest values.
+    fn go_to_awaited_gap(&mut self, leader: &Leader, cx: &Context) {
+        if self.is_searching || leader.has_current_quorum() {
+            return;
+        }
+        let reader = cx.log.reader();
+        let gaps = cx.settings.quorums.positions().filter_map(|id| {
+            let gap = Address::all_of(leader.acceptor(id).filter(|it| !it.gap.is_empty())?.gap);
+            Some((reader.missing(gap.start, 1).pop().filter(|it| gap.contains(it))?, id))
+        });
+        let Some((first, id)) = gaps.max() else { return };
+        if self.favoured.contains(id) || reader.missing(Address::default(), 1) == [first] {
+            return;
+        }
+        (self.search, self.found, self.next_page) = Default::default();
+        self.cursor = Some(Address::END);
+        if self.pull.is_idle() && reader.supplied_bytes() == 0 {
+            self.cursor = Some(first);
+            self.favoured.insert(id);
         }
     }
 

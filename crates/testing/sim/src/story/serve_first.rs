@@ -50,7 +50,6 @@ fn a_leader_without_values_catches_up_an_acceptor_that_it_needs() {
 
 /// K15. The one value that it lacks is the last in the order of the refill.
 #[test]
-#[should_panic(expected = "clients waited for the refill")]
 fn a_leader_without_values_first_fills_the_gap_of_an_acceptor_that_it_needs() {
     let mut story = with_large_values(tuning(), 60);
     story.world.kill(acceptor(3));
@@ -65,7 +64,6 @@ fn a_leader_without_values_first_fills_the_gap_of_an_acceptor_that_it_needs() {
 
 /// CO2.
 #[test]
-#[should_panic(expected = "clients waited for the refill")]
 fn a_log_of_a_few_large_slots_is_served_before_its_values_are_back() {
     let mut story = with_large_values(Tuning::default(), 30);
     story.replace_keepers_by_one_on_a_thin_link();

@@ -81,11 +81,13 @@ pub(crate) fn lack_of(leader: &Score, rival: &Score, limits: &Limits) -> Option<
     };
     // A few missing values are overlooked only beside a slow leader, which may be unable to send them.
     let is_as_whole = own.is_whole <= its.is_whole;
+    // A leader serves while it fetches. One that lost the lead for slowness only seems quick while idle.
+    let has_more = (!own.is_whole && its.is_whole || lacks_more) && !rival.is_impaired;
     let lacks = [
         slowness(Resource::Disk),
         slowness(Resource::Link),
         (!own.is_current && its.is_current && is_as_whole, Lack::Ability("it has much to recover")),
-        (!own.is_whole && its.is_whole || lacks_more, Lack::Ability("it has much to fetch")),
+        (has_more, Lack::Ability("it has much to fetch")),
         // Equal disks fill moments apart, so the rival needs a margin.
         (
             !own.takes_puts && its.takes_puts && rival.has_room && is_as_whole,

@@ -229,7 +229,6 @@ fn a_leader_whose_call_for_a_test_never_arrives_is_replaced() {
 
 /// K150. The heir is sent no old value, so it stays short of a few.
 #[test]
-#[should_panic(expected = "an election with CappedLink")]
 fn the_lead_does_not_go_back_to_a_capped_keeper_for_its_values() {
     let mut story = busy();
     let [leader, heir, third] = story.keepers();

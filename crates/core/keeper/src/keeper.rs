@@ -146,6 +146,7 @@ impl Keeper {
             term_begun_at: Duration::ZERO,
             abstain_until: now,
             retired: false,
+            needed_at: now,
             log_has_begun: false,
             unopposed: Streak::default(),
             term: None,
@@ -471,6 +472,7 @@ impl Keeper {
                 .out
                 .push(restart_point(fault).map_or_else(Output::Stop, Output::StartOver));
         }
+        self.note_whether_needed(now);
         self.note_whether_learner();
         if let Some(elapsed) = self.probe.sample(&self.log, now, &mut self.out) {
             self.score(elapsed, now);
@@ -595,7 +597,7 @@ impl Keeper {
             congested: self.writes.are_congested(now),
             queued_writes: flow.queued_writes,
             overloaded: flow.overloaded,
-            retired: self.is_retired(now),
+            retired: self.announces_retirement(now),
             done_with: self.writes.done_with(),
             site_key: self.wanted_site_key_at_hand(),
             liars: self.liars.proven(),

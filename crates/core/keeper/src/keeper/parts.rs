@@ -66,6 +66,8 @@ pub struct Keeper {
     /// Set to let another keeper try first.
     pub(super) abstain_until: Duration,
     pub(super) retired: bool,
+    /// When it last had a term, or a request to answer.
+    pub(super) needed_at: Duration,
     /// See [`Input::LogHasBegun`](super::Input::LogHasBegun).
     pub(super) log_has_begun: bool,
     /// See [`paxos::Leader::set_unopposed`].

@@ -134,6 +134,19 @@ impl Keeper {
             })
     }
 
+    /// The leader drops a leaver as soon as it says so, and no answer reaches it afterwards. Keepers
+    /// outside the shard go on calling a former leader for a moment, so it waits until they have ceased.
+    pub(super) fn announces_retirement(&self, now: Duration) -> bool {
+        let is_idle = now - self.needed_at > self.settings.tuning.election_timeout / 2;
+        self.retired || is_idle && self.is_retired(now)
+    }
+
+    pub(super) fn note_whether_needed(&mut self, now: Duration) {
+        if self.term.is_some() || self.writes.first_deadline().is_some() || !self.reads.is_empty() {
+            self.needed_at = now;
+        }
+    }
+
     /// A learner is the newcomer of a move, while it is behind.
     pub(super) fn note_whether_learner(&mut self) {
         let is_newcomer = self.members.membership().newcomer == Some(self.settings.id);

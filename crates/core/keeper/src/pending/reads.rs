@@ -57,6 +57,10 @@ impl Reads {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
     pub fn refuse_all(&mut self, out: &mut Outbox) {
         self.refuse_oldest(self.waiting.len(), out);
     }

@@ -119,7 +119,6 @@ fn a_keeper_that_missed_a_move_does_not_take_it_back_when_it_leads() {
 
 /// TA5. Keepers outside the shard go on calling the former leader until they next ask who leads.
 #[test]
-#[should_panic(expected = "it left with a call unanswered")]
 fn a_leader_that_is_moved_away_answers_every_call_before_it_leaves() {
     let mut story = pool();
     let leaver = story.leader();

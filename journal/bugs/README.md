@@ -175,3 +175,145 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - A17, O3, [disks-without-inodes](disks-without-inodes.md): reads stopped, and `status` gave a wrong cause and too many spares. Fixed, but for many restarts.
 - [a-read-of-a-later-state](a-read-of-a-later-state.md): a standby that was catching up failed a read for a missing value. Fixed.
 - [a-request-never-admitted](a-request-never-admitted.md): one liar could stop a refill from acceptors for good. Fixed.
+
+## Found at 695f1ae6, or while those were fixed
+
+- [After one run with the clock ahead, backups stored nothing (BK1)](a-backup-after-a-clock-ahead.md)
+- [A backup that was begun before an import never went on (BK18 = UP4, TC6)](a-backup-begun-before-a-load.md)
+- [A backup stored its own folder's outdated `cluster.toml` (TC3)](a-backup-of-outdated-rights.md)
+- [The backup of a cluster that was put back from images mixed two histories (BK21)](a-backup-of-two-histories.md)
+- [CO1: a leader exited when one block of its index was not in memory](a-cold-block-stopped-the-leader.md)
+- [A crash could leave no mark in the audit trail (K109b)](a-crash-without-a-mark.md)
+- [K167b: a quota from an edit that was declined stops puts (open)](a-declined-quota-stops-puts.md)
+- [A Campaign that was given up overwrote the leader's value (TD3)](a-failed-campaign-overwrote-a-value.md)
+- [A Lock that had failed took the lock (AP6, US3, AD3)](a-failed-lock-was-held.md)
+- [AD1: one failed read cost a keeper its keyring](a-failed-read-replaced-the-keyring.md)
+- [VA3, VA4, VA5, VA6: a read that failed for a moment destroyed sound data](a-failed-read-was-taken-for-damage.md)
+- [A JSON renewal that failed had the status 200 (AP13 = US7)](a-failed-renewal-was-200.md)
+- [DF4: nothing was saved on a file system that reports no size](a-file-system-without-a-size.md)
+- [One client's flood pushed the others out of the audit trail (K127)](a-flood-that-emptied-the-trail.md)
+- [TA4: a keeper exited when a shard came back to it during a long read](a-keeper-locked-itself-out.md)
+- [One large lease stopped a restore or an import (BK8, US10, LD10)](a-large-lease-stopped-a-load.md)
+- [On a low disk, one large lease kept every lease from ending (AP7)](a-large-lease-stopped-all-expiry.md)
+- [A replaced acceptor that returned late kept its shares (VA7)](a-late-acceptor-kept-its-shares.md)
+- [A leader whose clock was days behind refused every UUIDv7 (K141)](a-leader-days-behind.md)
+- [K135: a leader that no standby hears keeps the lead](a-leader-that-no-standby-hears.md)
+- [`restore --prefix` granted a year's lease for a minute (BK9)](a-lease-granted-again-for-a-minute.md)
+- [TA5: `rebalance` left writes in doubt, and failed reads, with no fault](a-leaver-left-calls-unanswered.md)
+- [A Lock was said to be applied, and was not held (TD2)](a-lock-applied-but-not-held.md)
+- [The runbook for a lost administrator's folder dropped `spread` (UP6)](a-lost-folder-lost-spread.md)
+- [A lock that a million sessions had used could not be taken (DK3)](a-much-used-lock.md)
+- [Writes under a prefix that was being erased made a keeper panic (DK7)](a-panic-beside-an-erasure.md)
+- [One shard's pass costs another its history (TE1, open)](a-pass-cost-another-shards-history.md)
+- [VA2, UP14: near a quota, a pass discarded all history](a-pass-cost-the-history.md)
+- [A follower ends if its place is away at its start (K163, open)](a-place-away-at-the-start.md)
+- [A swapped backup passed under another path (TF3)](a-place-by-another-path.md)
+- [A place that was away for a moment spoilt the backup, or ended it (BK10, RV5)](a-place-that-was-away.md)
+- [A prefix without its slash took other patients (LD5, DF3)](a-prefix-that-ends-within-a-name.md)
+- [A Proclaim without its lease made a leader permanent (LD8)](a-proclaim-without-its-lease.md)
+- [A Python watch was never cancelled as compacted by an erasure (TB4)](a-python-watch-and-an-erasure.md)
+- [CO3: in a refill, one large range made other requests fail](a-range-starved-others-in-a-refill.md)
+- [After `recover`, `status` showed the backup of the lost cluster (LD7)](a-recovered-clusters-backup.md)
+- [A request with `blindlog-shard` acted on another shard (AP4)](a-request-that-left-its-shard.md)
+- [`status` hid a restart that was due (K167a)](a-restart-that-status-hid.md)
+- [A restore into fewer shards dropped most of the audit trail (LD9)](a-restore-dropped-the-trail.md)
+- [A running `restore --prefix` undid an erasure (BK3)](a-restore-undid-an-erasure.md)
+- [A Revoke deleted keys that its client may not write (TB13)](a-revoke-beyond-its-rights.md)
+- [A Revoke deleted the keys of a later lease (AP1, RV7, US1, RE5)](a-revoke-deleted-a-later-leases-keys.md)
+- [A Revoke that was given up left its keys out of the trail (BK20)](a-revoke-without-a-trace.md)
+- [A put that was given up brought a revoked lease back (RV9)](a-revoked-lease-came-back.md)
+- [`disk-key rotate` could leave a keyring under the former key](a-rotation-left-an-unfinished-keyring.md)
+- [A crash drops saved writes from the audit trail (K109a, open)](a-saved-write-missing-from-the-trail.md)
+- [`site-key cancel`, run again, undid itself (TC8)](a-second-site-key-cancel-undid-the-first.md)
+- [A lower `log_bytes_floor` discarded the audit trail unasked (UP8)](a-setting-that-shortened-the-trail.md)
+- [A `--keep` under an hour kept deleted records for over an hour (TC9)](a-short-keep.md)
+- [K136: the log waits after the loss of a site and one more acceptor](a-site-and-one-more-acceptor.md)
+- [`status` counted a keeper that was catching up as a spare (TC7 = TA6)](a-spare-that-was-catching-up.md)
+- [A start raised a folder's format (K171)](a-start-raised-the-format.md)
+- [K106: a start with the clocks ahead discarded all history](a-start-with-the-clocks-ahead.md)
+- [A RangeStream sent erased records, and served a revoked client (TA2, TA3)](a-stream-outlived-its-confirmation.md)
+- [`restore` took a backup that was put back, or another cluster's (K115a, K115b)](a-swapped-backup.md)
+- [With many shards, the default audit trail alone filled the quota (DK9)](a-trail-that-filled-the-quota.md)
+- [With the examples, a waiter lost its place every 10 s (US8)](a-waiter-lost-its-place.md)
+- [A revision that was too large to send ended watches in silence (TB11)](a-watch-of-too-large-a-revision-ended-in-silence.md)
+- [A slow watcher got neither a delete nor a cancellation (BK13, RE4, TB5)](a-watcher-missed-an-erased-delete.md)
+- [A follower that woke after it was replaced overwrote the head, or the erasures (BK2, BK15)](a-woken-backup-writer.md)
+- [One bulk writer held up all erasures of a shard (DK10)](a-writer-held-up-all-erasures.md)
+- [A small answer was not repeated if its records came from many bundles (TB7)](an-answer-from-many-bundles.md)
+- [An answer was not repeated if one revision changed its record twice (TB8)](an-answer-with-a-key-changed-twice.md)
+- [An authority with a new name was taken for the old one (TC4, TF2)](an-authority-with-a-new-name.md)
+- [A backup's entry with no generation panicked the command (K147)](an-entry-without-a-generation.md)
+- [An erased key's name stayed as the bound of a large delete (K126)](an-erased-name-stayed-as-a-bound.md)
+- [Restores misjudged an erasure that was done in only some shards (BK11, K124)](an-erasure-in-some-shards.md)
+- [`restore --at` passed over a damaged end, and an erased patient returned (LD4)](an-erasure-lost-with-a-backups-end.md)
+- [A blindlog with an erasure in its history could not be imported (UP5)](an-import-after-an-erasure.md)
+- [With one wrong address, `import` took two etcds for shards (UP12)](an-import-from-two-clusters.md)
+- [An import brought ended leases back for two seconds (UP3)](an-import-revived-ended-leases.md)
+- [A running `import` followed a source that had been put back (UP15)](an-import-that-followed-another-history.md)
+- [A patient who was erased during an import could be read in the new cluster (UP2)](an-import-that-kept-an-erased-patient.md)
+- [`import` trusted a check that was out of date (UP7)](an-import-that-trusted-an-old-check.md)
+- [After an import, past reads showed half of a large delete (UP10)](an-imported-half-of-a-large-delete.md)
+- [The recipe for an index lost entries (LD6)](an-index-that-lost-entries.md)
+- [A lease from before the upgrade left its keys to a later one (TD4)](an-old-lease-left-its-keys.md)
+- [After an interrupted opening, `import` missed a quiet shard's writes (LD2)](an-opening-that-missed-a-quiet-shard.md)
+- [Any client could watch as a backup does (RV2)](any-client-watched-as-a-backup.md)
+- [The audit pages of an interrupted restore stay (K164, open)](audit-pages-of-a-cleared-load.md)
+- [`bench` wrote among the patients by default (DF1)](bench-among-the-patients.md)
+- [A new keeper that was cut off held all calls (K140)](calls-at-a-new-keeper.md)
+- [K15: clients waited for a new leader's whole refill](clients-waited-for-a-gap-at-the-end.md)
+- [Counts were wrong beside an erasure (DK1, DK8)](counts-beside-an-erasure.md)
+- [`created` was below an acknowledged write (K114)](created-below-a-write.md)
+- [One bad bit in `erasures`, the head or the last entry refused `--full` too (BK17)](damage-that-no-full-copy-mended.md)
+- [Deletes with leases, or behind much history, were always refused (AP8, DK4, AP9, RE2)](deletes-that-were-always-refused.md)
+- [DK2: puts stayed refused after every record was deleted](deleting-freed-no-room.md)
+- [`erase` left values in the clear in files of 0.1.0 (UP1)](erase-and-files-of-v8.md)
+- [`erase` gave its all-clear at once on a trimmed log (BK12, DK6)](erase-never-had-a-slot.md)
+- [`erase` waits in silence on a low disk (TE2, open)](erase-on-a-low-disk.md)
+- [`erase` overlooked a drained node that was away (UP13)](erase-overlooked-drained-nodes.md)
+- [Inherited erasures outlived an abandoned restore, and missed a repeated one (BK19, BK4)](erasures-outside-the-load.md)
+- [A write with a large answer failed, though it was applied (TB6)](examples-and-large-answers.md)
+- [The examples' watches and leases hung at a frozen keeper (TB12)](examples-at-a-frozen-keeper.md)
+- [The examples repeated an election's final answers (AP12 = US4)](examples-repeated-final-answers.md)
+- [CO2: a log of a few large transactions served nothing until every value was back](few-large-slots-were-recovered-whole.md)
+- [`--full --keep 0s` resumed an unfinished copy (BK5)](full-resumed-an-old-copy.md)
+- [Half-written packs were never pruned (BK6)](half-written-packs.md)
+- [Behind `etcd grpc-proxy`, a retry was applied twice (TB1)](ids-behind-grpc-proxy.md)
+- [A late retry overwrote a newer value (K112)](ids-forgotten-despite-room.md)
+- [JSON that etcd takes was refused (RV4)](json-that-etcd-takes.md)
+- [An ended lease's keys stayed if its id was granted again (AP2, RV6, US2, RE1)](keys-outlived-their-lease.md)
+- [Damage in a nightly run cost the times before it (BK16)](later-damage-cost-earlier-times.md)
+- [Grant and Revoke ignored request ids (K118b)](lease-calls-ignored-request-ids.md)
+- [`lease not found` was not kept under the request id (RE3)](lease-not-found-was-not-kept.md)
+- [Leases aged while their renewals waited for cleaning (LD3)](leases-aged-during-cleaning.md)
+- [Ended leases kept their keys while a shard moved off its leader (TA1)](leases-during-a-drain.md)
+- [An import took its leases from an etcd member that lagged](leases-from-a-lagging-member.md)
+- [The trail lacked Lock calls, and had calls that nobody made (US9)](locks-in-the-trail.md)
+- [A standby that refused puts listed no alarm (RV8)](no-alarm-at-a-standby.md)
+- [The alert was silent while calls went unrecorded (RV3)](no-alert-for-unrecorded-calls.md)
+- [AD2: on nearly full disks nobody could be revoked](no-revocation-on-full-disks.md)
+- [Observe skipped proclamations (AP11, US6)](observe-skipped-proclamations.md)
+- [One denied renewal ended a client's other leases (US5)](one-denied-renewal.md)
+- [One keeper's clock put a backup's dates ahead (TF1)](one-keeper-dated-a-backup.md)
+- [One write in two encodings was called a different request (AP14)](one-write-in-two-encodings.md)
+- [`restore --prefix --at` gave part of a large delete (BK7)](part-of-a-large-delete-under-a-prefix.md)
+- [Puts and locks succeeded after a Revoke that was given up (AP5)](puts-under-a-revoked-lease.md)
+- [In a healthy cluster, a client kept its reads out of the audit trail (BK14)](reads-left-out-of-the-trail.md)
+- [Reads never returned if disks filled during a large delete (LD1)](reads-waited-for-a-stalled-delete.md)
+- [`recover` took an old file's format and tuning (UP9, TC5)](recover-from-an-old-file.md)
+- [`redeal` gave its all-clear while an acceptor was still leaving (VA1)](redeal-ended-before-a-move.md)
+- [A renewal from a second folder left nodes that could not start (TC2)](renewal-from-a-second-folder.md)
+- [A restored or recovered cluster used revisions again (DF2)](revisions-used-again.md)
+- [`status --json` said `serving` of a closed cluster (UP11)](serving-while-closed.md)
+- [Behind `etcd grpc-proxy`, `blindlog-shard` was lost (TB2)](shards-behind-grpc-proxy.md)
+- [Slow JSON downloads held up all JSON calls of their name (AP10 = RV1)](slow-json-downloads.md)
+- [Status gave another shard's revision (TB10)](status-of-another-shard.md)
+- [Clocks that had been ahead shut out every UUIDv7 (K142)](the-gap-that-held-the-present.md)
+- [`restore --prefix` failed on the largest record with a long key (BK22)](the-largest-record-with-a-long-key.md)
+- [K150: the lead went back to a capped keeper](the-lead-went-back-to-a-capped-keeper.md)
+- [The Python examples dropped their caller's metadata (TB3)](the-python-example-dropped-metadata.md)
+- [The Python example needed its first keeper (TB9)](the-python-example-needed-its-first-keeper.md)
+- [DK5: the scrub never found rot under some pages](the-scrub-read-from-memory.md)
+- [Two Locks of one lease that both failed kept the lock (TD1)](two-failed-locks.md)
+- [Two first backups with one key file each made a key (TC1)](two-first-backups-lost-a-key.md)
+- [An Unlock was applied twice, and a lock had two holders (AP3)](unlock-applied-twice.md)
+- [Behind a proxy, a watch skipped events or was denied in silence (K113a, K113b)](watches-of-an-unknown-library.md)

@@ -14,3 +14,6 @@ because the file that it is given may be older than the log.
 
 **A wrong guess.** With three shards that script hung, because 0.2.0 did start on a keeper's folder after the upgrade. The folder was the one that `dev` had left
 in the administrator's directory, which no node had used since. The keeper's own folder had its new stamp, and the test now tries that one.
+
+**A failure that is not traced.** With one shard the script passed one run of two. In the other, eight writes that were sent again after a leader's kill got ALREADY_EXISTS, and not their first answers.
+The history was linearizable. That error is right once an answer's records are compacted, and this cluster keeps only 256 KiB of history, so that is the likely cause.

@@ -48,3 +48,5 @@
 - [seeds-after-the-fixes](../seeds-after-the-fixes.md): the simulator on all the fixes together.
 - [cost-of-the-fixes](../cost-of-the-fixes.md): latency and CPU against 0acf3d4.
 - [final-checks](../final-checks.md): what the last full check found, two designs taken back, every mutant, and what was not run.
+- [a-shorter-check](../a-shorter-check.md): where its time went, skips, and expected failures that name their message.
+- [tests-changed-after-0.2.0](../tests-changed-after-0.2.0.md): an independent check of each test that a fix changed.

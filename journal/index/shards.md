@@ -4,3 +4,4 @@
 - [moving-a-seat](../moving-a-seat.md): never two acceptors in one seat, and the design that a power cut stopped for good (superseded).
 - [membership](../membership.md): changing the members through consensus, which replaced that.
 - [shards-on-machines](../shards-on-machines.md): one shard against its links, and ten machines to eighty.
+- [ending-leases](../ending-leases.md): numbered grants, and steps that the leader finishes from stored rows.

@@ -15,7 +15,7 @@ These were measured on a crowded 32-core VM, so the CPU times say more than the 
 
 ## What changed
 
-- Each Go test runs in a process of its own, one for every two cores, the longest first. `verify/isolated` already did that for tests with cores of their own.
+- Each Go test runs in a process of its own, twelve at once on 32 cores, with two subtests each and the longest first. `verify/isolated` already did that for tests with cores of their own.
 - The Rust tests are built, and the searches run, beside those at the lowest priority. Rust tests with real clocks or processes still get a quiet machine.
 - Tests draw from 44 blocks of ports, not 16.
 - A skip fails in CI. The few tests that run only on request are named in `list/shared.toml`.
@@ -24,6 +24,7 @@ These were measured on a crowded 32-core VM, so the CPU times say more than the 
 
 ## Not chosen
 
+- **Sixteen tests at once, with all their subtests.** That ran 36 clusters on one disk, and the longest tests took four times as long.
 - **Fewer cores for isolated tests.** Their cores are part of their workloads. They need 20,000 core-seconds, so that stage cannot take under eleven minutes.
 - **`cargo test --exclude`, to set the searches apart.** Each selection of crates builds the dependencies with other features. A runner that picks by crate shares one build.
 

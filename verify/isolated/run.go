@@ -55,6 +55,10 @@ func run(test job, cores []int) outcome {
 	if test.Timed && len(cores) == test.Cores {
 		command.Args = append(command.Args, "-timed")
 	}
+	if test.Cores == 0 {
+		// Each subtest may have a cluster, and too many clusters starve each other of the disk.
+		command.Args = append(command.Args, "-test.parallel", "2")
+	}
 	command.Dir, command.Env = test.dir, append(os.Environ(), "TMPDIR="+scratch)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	command.WaitDelay = 10 * time.Second

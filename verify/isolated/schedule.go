@@ -37,10 +37,10 @@ func schedule(tests []job, cores []int, run func(job, []int) outcome, done func(
 	}
 }
 
-// share is like schedule, for tests that mostly wait. Each may use all the cores, and one runs for every two.
+// share is like schedule, for tests that mostly wait. Each may use all the cores, and three run for every eight.
 func share(tests []job, cores []int, run func(job, []int) outcome, done func(outcome)) {
 	var running errgroup.Group
-	running.SetLimit(max(2, len(cores)/2))
+	running.SetLimit(max(2, 3*len(cores)/8))
 	endings := make(chan outcome)
 	go func() {
 		for _, test := range slices.SortedStableFunc(slices.Values(tests), longestFirst) {

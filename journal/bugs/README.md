@@ -268,7 +268,6 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [DK2: puts stayed refused after every record was deleted](deleting-freed-no-room.md)
 - [`erase` left values in the clear in files of 0.1.0 (UP1)](erase-and-files-of-v8.md)
 - [`erase` gave its all-clear at once on a trimmed log (BK12, DK6)](erase-never-had-a-slot.md)
-- [`erase` waits in silence on a low disk (TE2, open)](erase-on-a-low-disk.md)
 - [`erase` overlooked a drained node that was away (UP13)](erase-overlooked-drained-nodes.md)
 - [Inherited erasures outlived an abandoned restore, and missed a repeated one (BK19, BK4)](erasures-outside-the-load.md)
 - [A write with a large answer failed, though it was applied (TB6)](examples-and-large-answers.md)

@@ -7,3 +7,5 @@
 **Cause.** `Shortage::judge` knows only its own shard's pass, but shards share the quota and the disk.
 
 **Fix.** None was tried yet.
+
+**Test.** None yet. A first one, on a cluster of `dev` with values of 128 KiB, did not show it.

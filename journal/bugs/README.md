@@ -204,7 +204,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [The runbook for a lost administrator's folder dropped `spread` (UP6)](a-lost-folder-lost-spread.md)
 - [A lock that a million sessions had used could not be taken (DK3)](a-much-used-lock.md)
 - [Writes under a prefix that was being erased made a keeper panic (DK7)](a-panic-beside-an-erasure.md)
-- [One shard's pass costs another its history (TE1, open)](a-pass-cost-another-shards-history.md)
+- [One shard's pass may cost another its history (TE1, a lead)](a-pass-cost-another-shards-history.md)
 - [VA2, UP14: near a quota, a pass discarded all history](a-pass-cost-the-history.md)
 - [A follower ends if its place is away at its start (K163, open)](a-place-away-at-the-start.md)
 - [A swapped backup passed under another path (TF3)](a-place-by-another-path.md)

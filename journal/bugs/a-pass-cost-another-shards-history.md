@@ -1,11 +1,7 @@
-# One shard's pass costs another its history (TE1, open)
+# One shard's pass may cost another its history (TE1, a lead)
 
-**Who found it.** An independent check of [the fix for VA2](a-pass-cost-the-history.md).
+**Who found it.** An independent check of [the fix for VA2](a-pass-cost-the-history.md), by reading.
 
-**How it showed.** With shards, `redeal` near a quota discarded all history of a shard whose own pass had ended over 60 s before, and its puts were refused.
+**The suspicion.** `Shortage::judge` knows only its own shard's pass, but shards share the quota and the disk. So a shard whose own pass ended over 60 s before may take a shortage for real.
 
-**Cause.** `Shortage::judge` knows only its own shard's pass, but shards share the quota and the disk.
-
-**Fix.** None was tried yet.
-
-**Test.** None yet. A first one, on a cluster of `dev` with values of 128 KiB, did not show it.
+**What showed.** No run of `redeal` on two shards lost any history. One reached the quota late enough, and two puts were refused. The others reached it too early, or never.

@@ -7,7 +7,7 @@
 **Cause.** Recovery left values for later only if the keeper was over `window_slots / 16` slots behind. So up to 256 slots of any size came whole, from all seven acceptors.
 
 **Fix.** That threshold is gone. A keeper that is empty, or not whole, leaves out the values of every slot that is known to be committed. The simulator's seeds with a window of 1 or 4 slots already ran that way.
-The same case now serves after 3.5 s and 98 MB.
+That is only a part of it. Of four runs of the same case, two served within 5 s and 150 MB. The other two took 15 and 16 s, and over 500 MB, which was not traced.
 
 **What stays.** Recovery's first page still comes whole, and so do the slots that are not known to be committed. A keeper that is whole and behind still fetches all that it missed before it serves.
 

@@ -52,6 +52,12 @@ fn rot_fragment(site: &Site, nth: usize) {
     }
 }
 
+/// A keeper's first call is followed by a slot that marks its start in the audit trail. After this,
+/// a test's last write is the last slot.
+fn call_each_keeper(site: &Site) {
+    site.etcdctl("endpoint health").unwrap();
+}
+
 pub fn await_trim_and_calm(site: &Site) {
     eventually("a trimmed log that every acceptor holds in full", || {
         site.flush_trail();
@@ -138,6 +144,7 @@ fn salvage_a_trimmed_log(sharing: &str) {
 fn a_folder_that_lags_is_reported_as_a_loss_and_another_makes_it_good() {
     let lost = Site::new();
     let mut dev = lost.dev("");
+    call_each_keeper(&lost);
     lost.etcdctl("put early 1").unwrap();
     eventually("acceptor-7 to hold the write", || {
         let status = lost.status();
@@ -163,6 +170,7 @@ fn a_folder_that_lags_is_reported_as_a_loss_and_another_makes_it_good() {
 fn a_value_that_is_beyond_saving_is_named_and_goes_only_if_the_operator_says_so() {
     let lost = Site::new();
     let mut dev = lost.dev("");
+    call_each_keeper(&lost);
     lost.signal(&["acceptor-1", "acceptor-2"], Signal::KILL);
     for (key, word) in [("kept", "old"), ("kept", "new"), ("rotten", "lost"), ("last", "tail")] {
         lost.etcdctl(&format!("put {key} {}", large(word))).unwrap();

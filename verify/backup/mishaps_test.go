@@ -278,15 +278,35 @@ func TestAnErasureStopsARestoreOfItsPrefix(t *testing.T) {
 	s.admit(0, 3)
 	v.backUp(s).succeeds(upToDate)
 	s.do(put("patient/0/0", 10), clientv3.OpDelete("patient/1/", clientv3.WithPrefix()))
+	restore, sayYes := v.restoreUpToItsQuestion(s)
+	s.run("erase", "--prefix=patient/1/", "--yes", "--no-wait").succeeds("Erased")
+	right := s.records("")
+	sayYes()
+	restore.fails("an erasure has begun")
+	requireSame(t, s.records(""), right, true)
+}
+
+func TestAWriteStopsARestoreOfItsKeyAndStays(t *testing.T) {
+	t.Parallel()
+	s, v := startSite(t, cluster.Options{}), newVault(t)
+	s.admit(0, 3)
+	v.backUp(s).succeeds(upToDate)
+	s.do(put("patient/0/0", 10), clientv3.OpDelete("patient/1/", clientv3.WithPrefix()))
+	restore, sayYes := v.restoreUpToItsQuestion(s)
+	s.do(put("patient/1/0", 20))
+	right := s.records("patient/1/0")
+	sayYes()
+	restore.fails("a client has written under the prefix meanwhile")
+	requireSame(t, s.records("patient/1/0"), right, true)
+}
+
+func (v vault) restoreUpToItsQuestion(s site) (restore *job, sayYes func()) {
+	t := s.t
 	// `script` gives it a terminal, so that it waits at its question.
 	answer := filepath.Join(t.TempDir(), "answer")
 	must(t, syscall.Mkfifo(answer, 0o600))
 	command := fmt.Sprint(cluster.Binary(), " restore --prefix=patient/ --config ", s.Config(), " --from ", v.place, " --key-file ", v.key)
-	restore := launch(t, nil, "sh", "-c", `exec script -qec "$1" /dev/null 0<>"$2"`, "sh", command, answer)
+	restore = launch(t, nil, "sh", "-c", `exec script -qec "$1" /dev/null 0<>"$2"`, "sh", command, answer)
 	restore.says("Type yes")
-	s.run("erase", "--prefix=patient/1/", "--yes", "--no-wait").succeeds("Erased")
-	right := s.records("")
-	must(t, os.WriteFile(answer, []byte("yes\n"), 0o600))
-	restore.fails("an erasure has begun")
-	requireSame(t, s.records(""), right, true)
+	return restore, func() { must(t, os.WriteFile(answer, []byte("yes\n"), 0o600)) }
 }

@@ -74,6 +74,19 @@ fn a_range_in_any_order_needs_just_the_room_that_its_records_take() {
 }
 
 #[test]
+fn ties_stay_in_the_order_of_their_keys() {
+    let mut rig = Rig::new(FOREVER);
+    rig.write_all((0..300).rev().map(|n| put(format!("{n:03}"), vec![(n % 3) as u8])));
+    for (order, values) in [(SortOrder::Ascend, [0, 1, 2]), (SortOrder::Descend, [2, 1, 0])] {
+        let (sort_order, sort_target) = (order.into(), SortTarget::Value.into());
+        let range = Request::Range(RangeRequest { sort_order, sort_target, ..everything() });
+        let found = decoded(rig.read(&range, UNLIMITED).unwrap()).kvs.into_iter().map(|it| it.key);
+        let right = values.iter().flat_map(|it| (*it..300).step_by(3)).map(|n| format!("{n:03}"));
+        assert_eq!(Vec::from_iter(found), Vec::from_iter(right), "order {sort_order}");
+    }
+}
+
+#[test]
 fn a_delete_returns_as_many_short_records_as_its_limit_holds() {
     let mut rig = Rig::new(FOREVER);
     rig.write_all((0..1500).map(|n| put(format!("{n:04}"), "v")));

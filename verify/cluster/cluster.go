@@ -32,9 +32,7 @@ type Options struct {
 	AsInit  bool           // the limits and partitions that `blindlog init` writes
 	Tuning  map[string]any // keys of cluster.toml's [tuning] table
 	Cores   int            // if not zero, the nodes share only this many of the test's cores
-	// Without shards or spares: no relays, and so no cuts. With relays, such a cluster's first
-	// `apply` changes every node's address, which ends all links and may cause an election.
-	Direct bool
+	Direct  bool           // without shards or spares: no relays, and so no cuts
 
 	Shards         int  // one if zero
 	PartitionDepth int  // needs shards
@@ -221,8 +219,7 @@ func (c *Cluster) generate(options Options) error {
 	return nil
 }
 
-// configure adds the tuning, and gives each node a copy of cluster.toml in which every other
-// node's address is a relay's.
+// configure adds the tuning, and gives each node its own copy of cluster.toml, and its relays.
 func (c *Cluster) configure(options Options) error {
 	text, err := os.ReadFile(c.Config())
 	if err != nil {
@@ -247,26 +244,16 @@ func (c *Cluster) configure(options Options) error {
 	if err := writeTOML(c.Config(), config); err != nil {
 		return err
 	}
-	tables := config["node"].([]any)
-	for _, from := range c.Nodes {
-		from.dir = c.Dir
-		for i, to := range c.Nodes {
-			address := to.Address
-			if to != from && !options.Direct {
-				listener, err := c.ports.listen(string(text))
-				if err != nil {
-					return err
-				}
-				c.relays = append(c.relays, startRelay(listener, from, to))
-				address = listener.Addr().String()
-			}
-			tables[i].(map[string]any)["address"] = address
-		}
-		if err := writeTOML(from.config(), config); err != nil {
+	for _, n := range c.Nodes {
+		n.dir = c.Dir
+		if err := writeTOML(n.config(), config); err != nil {
 			return err
 		}
 	}
-	return nil
+	if options.Direct {
+		return nil
+	}
+	return c.openDetours(string(text))
 }
 
 // Retune changes keys of the [tuning] table for these nodes alone, from their next start on.

@@ -32,6 +32,7 @@ type Node struct {
 	machine string   // in a pool, where it has a folder and a copy of the certificates to itself
 	twin    *Node    // the other machine for this role, zone and share
 	public  string   // where the switchboard answers for it
+	wiring  []string // the part of its environment that leads it to its relays
 	command []string // its arguments, if not those of `serve`
 
 	dir     string
@@ -76,6 +77,20 @@ func (n *Node) Running() bool {
 // Quit says whether the node's process ended without having been killed.
 func (n *Node) Quit() bool { return n.process != nil && !n.Running() }
 
+const preloading = "LD_PRELOAD="
+
+// environment preloads the libraries of both the wiring and Env.
+func (n *Node) environment() []string {
+	own := slices.Concat(n.wiring, n.Env)
+	var libraries []string
+	for _, variable := range own {
+		if library, ok := strings.CutPrefix(variable, preloading); ok {
+			libraries = append(libraries, library)
+		}
+	}
+	return slices.Concat(os.Environ(), own, []string{preloading + strings.Join(libraries, ":")})
+}
+
 func (n *Node) start() error {
 	log, err := os.OpenFile(n.Log(), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
 	if err != nil {
@@ -91,7 +106,7 @@ func (n *Node) start() error {
 		serve = exec.Command(LiarBinary(), "--config", n.config(), "--node", n.Name, "--plot", n.Plot)
 	}
 	serve = onCores(n.cores, serve)
-	serve.Dir, serve.Env = n.WorkingDirectory, append(os.Environ(), n.Env...)
+	serve.Dir, serve.Env = n.WorkingDirectory, n.environment()
 	serve.Stdout, serve.Stderr = log, log
 	serve.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := serve.Start(); err != nil {

@@ -7,9 +7,6 @@ import (
 	_ "embed"
 	"fmt"
 	"net"
-	"os/exec"
-	"path/filepath"
-	"strings"
 )
 
 //go:embed testdata/caller_id.c
@@ -17,16 +14,14 @@ var callerID string
 
 // openSwitchboard sets each machine's `public` address, on which its relays listen.
 func (c *Cluster) openSwitchboard(config string) error {
-	library := filepath.Join(c.Dir, "caller_id.so")
-	compile := exec.Command("cc", "-shared", "-fPIC", "-o", library, "-x", "c", "-")
-	compile.Stdin = strings.NewReader(callerID)
-	if output, err := compile.CombinedOutput(); err != nil {
-		return fmt.Errorf("cc: %w\n%s", err, output)
+	library, err := c.compile("caller_id.so", callerID)
+	if err != nil {
+		return err
 	}
 	callers := map[string]*Node{}
 	for i, caller := range c.Machines().And(c.Operator) {
 		address := fmt.Sprint("127.0.1.", i+1)
-		callers[address], caller.Env = caller, []string{"LD_PRELOAD=" + library, "CALLER_ADDRESS=" + address}
+		callers[address], caller.wiring = caller, []string{preloading + library, "CALLER_ADDRESS=" + address}
 	}
 	for _, target := range c.Machines() {
 		listener, err := c.ports.listen(config)

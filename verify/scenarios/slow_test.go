@@ -364,11 +364,7 @@ func compileSlowDisk(t *testing.T) (library string) {
 func preloadSlowDisk(t *trial.Trial, library string, nodes cluster.Nodes) {
 	nodes.Kill()
 	for _, node := range nodes {
-		preloaded := "LD_PRELOAD="
-		if at := slices.IndexFunc(node.Env, func(it string) bool { return strings.HasPrefix(it, preloaded) }); at >= 0 {
-			preloaded = node.Env[at] + ":"
-		}
-		node.Env = append(node.Env, preloaded+library, "SLOW_DISK_WHILE="+triggerOf(t, node))
+		node.Env = append(node.Env, "LD_PRELOAD="+library, "SLOW_DISK_WHILE="+triggerOf(t, node))
 	}
 	t.Restore()
 }

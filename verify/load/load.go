@@ -89,7 +89,7 @@ func Start(servers []clientv3.KV, options Options) *Load {
 					l.sendSteadily(ctx, t, server, random, options.Interval)
 				}
 				for ; ctx.Err() == nil; time.Sleep(options.Pause) {
-					if l.isCrowded() || !l.takeTurn(ctx, t, server, random, senderPatience) {
+					if l.IsCrowded() || !l.takeTurn(ctx, t, server, random, senderPatience) {
 						time.Sleep(pauseAfterFailure)
 					}
 				}

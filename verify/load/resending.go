@@ -62,9 +62,9 @@ func withoutItsRecords(err error) history.Answer {
 	return answer
 }
 
-// isCrowded holds new requests back. Without ids each ends after requestTimeout, which bounds them.
-// Writes that never give up need that bound too, or an overload would feed on itself.
-func (l *Load) isCrowded() bool {
+// IsCrowded holds new requests back, unless they have an Interval. Without ids each ends after requestTimeout,
+// which bounds them. Writes that never give up need that bound too, or an overload would feed on itself.
+func (l *Load) IsCrowded() bool {
 	return l.resending.Load() >= int64(l.senders)*int64(requestTimeout/senderPatience)
 }
 

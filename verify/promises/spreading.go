@@ -24,14 +24,19 @@ func lostPieces(r *run) {
 		if r.shards > 1 { // every keeper leads, and one that is cut from a leader cannot serve that shard
 			others = r.acceptors()
 		}
+		harm := []func(nodes){
+			func(unreached nodes) { r.cutOneWay(sender, unreached) },
+			func(unreached nodes) { r.delay(sender, unreached, seconds(random.Float64())) },
+			func(unreached nodes) { r.lose(sender, unreached, 30) },
+			func(unreached nodes) { r.capLinks(sender, unreached, megabit/4) },
+		}[trial%4]
 		unreached := others.pick(1 + random.IntN(len(others)))
-		[]func(){
-			func() { r.cutOneWay(sender, unreached) },
-			func() { r.delay(sender, unreached, seconds(random.Float64())) },
-			func() { r.lose(sender, unreached, 30) },
-			func() { r.capLinks(sender, unreached, megabit/4) },
-		}[trial%4]()
+		harm(unreached)
 		r.mustServe("A6", r.keepers(), "%v hardly reaches %v", sender, unreached)
+		if r.shards > 1 { // pieces between keepers are lost too, and only safety is judged
+			harm(r.keepers().except(sender...).pick(1 + random.IntN(2)))
+			sleep(1)
+		}
 		sleep(random.Float64() * random.Float64())
 		lost := sender.and(nodes{leader}[:trial/4]...)
 		r.powerOff(lost...)

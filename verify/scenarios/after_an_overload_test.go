@@ -1,11 +1,10 @@
 package scenarios
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -71,14 +70,29 @@ func requireRefusalsToEnd(t *testing.T, usual cluster.Uplink, pause time.Duratio
 // A standby gets 100 puts of 8 KB at once, each second. Its link is capped for five seconds.
 func TestRefusalsOfBurstsEndWithTheirCause(t *testing.T) {
 	t.Parallel()
+	requireRefusalsOfBurstsToEnd(t, clusterInMemory(t, cluster.Options{WAN: true}))
+}
+
+// The same with syncs as slow as a spinning disk's.
+func TestRefusalsOfBurstsEndThoughSyncsAreSlow(t *testing.T) {
+	t.Parallel()
+	c := slowableInMemory(t, cluster.Options{WAN: true}, allNodes)
+	slowDisk{sync: 20 * time.Millisecond}.begin(t, c)
+	requireRefusalsOfBurstsToEnd(t, c)
+}
+
+func requireRefusalsOfBurstsToEnd(t *testing.T, c *cluster.Cluster) {
 	const capAt, liftAt, calmAt, endAt = 1 * time.Second, 6 * time.Second, 13 * time.Second, 18 * time.Second
-	c := clusterInMemory(t, cluster.Options{WAN: true})
 	leader, err := c.Leader()
 	if err != nil {
 		t.Fatal(err)
 	}
 	standby := c.Keepers().Except(leader)[1:]
-	client := servedClient(t, c, standby[0])
+	// With 128 puts at the keeper a connection would count as an import, whose refusals wait out the cap.
+	var clients [10]*clientv3.Client
+	for i := range clients {
+		clients[i] = servedClient(t, c, standby[0])
+	}
 	time.AfterFunc(capAt, func() { standby.Shape(cluster.Uplink{BytesPerSecond: 200 << 10}) })
 	time.AfterFunc(liftAt, func() { standby.Shape(cluster.Uplink{}) })
 
@@ -93,17 +107,14 @@ func TestRefusalsOfBurstsEndWithTheirCause(t *testing.T) {
 		}
 		for i := range 100 {
 			puts.Go(func() {
-				if errors.Is(thinPut(client, fmt.Sprint("k", i), value), rpctypes.ErrTooManyRequests) {
+				if errors.Is(thinPut(clients[i%len(clients)], fmt.Sprint("k", i), value), rpctypes.ErrTooManyRequests) {
 					refused.Add(1)
 				}
 			})
 		}
 	}
 	puts.Wait()
-	// With 128 puts at the keeper the connection counts as an import, whose refusals wait out the cap.
-	log, err := os.ReadFile(standby[0].Log())
-	must(t, err)
-	if refusedBefore.Load() == 0 && !bytes.Contains(log, []byte("the excess is refused")) {
+	if refusedBefore.Load() == 0 {
 		t.Error("the cap caused no overload")
 	}
 	if refusedAfter.Load() > 0 {
@@ -129,15 +140,35 @@ func TestAnImportAtAKeeperThatIsCutOffIsAnswered(t *testing.T) {
 	}
 }
 
-// clusterInMemory is for tests that forbid refusals. Others can stall the real disk for longer than a write may wait.
+// clusterInMemory is for tests that judge refusals. Others can stall the real disk for longer than a write may wait.
+// Without the right to mount, the nodes stay on that disk.
 func clusterInMemory(t *testing.T, options cluster.Options) *cluster.Cluster {
+	return slowableInMemory(t, options, nil)
+}
+
+// slowableInMemory is the same, but slowDisk.begin can slow the disks of the nodes that `slowable` selects.
+func slowableInMemory(t *testing.T, options cluster.Options, slowable func(*cluster.Cluster) cluster.Nodes) *cluster.Cluster {
 	c := cluster.ForTest(t, options)
 	c.Nodes.Kill()
 	for _, node := range c.Nodes {
-		must(t, mountOver(t, node, 8<<10))
+		if err := tryMountOver(t, node, 8<<10); err != nil {
+			t.Logf("%v stays on the disk: %v", node, err)
+		}
+	}
+	if slowable != nil {
+		library := compileSlowDisk(t)
+		for _, node := range slowable(c) {
+			node.Env = append(node.Env, "LD_PRELOAD="+library, "SLOW_DISK_WHILE="+filepath.Join(c.Dir, "slow"))
+		}
 	}
 	must(t, errors.Join(c.Nodes.Start(), c.AwaitHealthy()))
 	return c
+}
+
+func allNodes(c *cluster.Cluster) cluster.Nodes { return c.Nodes }
+
+func (disk slowDisk) begin(t *testing.T, c *cluster.Cluster) {
+	must(t, disk.writeTo(filepath.Join(c.Dir, "slow")))
 }
 
 func servedClient(t *testing.T, c *cluster.Cluster, keeper *cluster.Node) *clientv3.Client {

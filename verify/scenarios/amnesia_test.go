@@ -4,8 +4,10 @@ package scenarios
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"blindlog/verify/cluster"
 	"blindlog/verify/trial"
@@ -95,7 +97,13 @@ func TestKeeperForgets(t *testing.T) {
 }
 
 // In the end the latecomer is one of only five acceptors, so no keeper can recover without it.
-func TestAcceptorFarBehindTheTrimPointCatchesUp(t *testing.T) {
+func TestAcceptorFarBehindTheTrimPointCatchesUp(t *testing.T) { catchUpAndLose(t, loseInMidWrite) }
+
+func TestAcceptorFarBehindTheTrimPointCatchesUpAndNeedsNoOperator(t *testing.T) {
+	catchUpAndLose(t, loseBetweenWrites)
+}
+
+func catchUpAndLose(t *testing.T, lose func(*trial.Trial, cluster.Nodes)) {
 	slowCatchUp := map[string]any{"catch_up_bytes_per_second": "20MiB"}
 	inBothModes(t, slowCatchUp, func(t *trial.Trial) {
 		late := t.Pick(1, t.Acceptors())
@@ -120,25 +128,52 @@ func TestAcceptorFarBehindTheTrimPointCatchesUp(t *testing.T) {
 		t.Inflict(trial.Kill, late.And(leader))
 		t.Restore()
 
-		destroyed := t.Pick(2, t.Acceptors().Except(late...))
-		t.Inflict(trial.Wipe, destroyed.And(t.Keepers()...))
-		rebuildWithout(t, destroyed)
+		lose(t, t.Pick(2, t.Acceptors().Except(late...)))
 	})
 }
 
-func TestBothSitesLost(t *testing.T) {
+func TestBothSitesLost(t *testing.T) { loseBothSites(t, loseInMidWrite) }
+
+func TestBothSitesLostBetweenWritesNeedNoOperator(t *testing.T) { loseBothSites(t, loseBetweenWrites) }
+
+func loseBothSites(t *testing.T, lose func(*trial.Trial, cluster.Nodes)) {
 	inBothModes(t, nil, func(t *trial.Trial) {
 		t.Must(t.Load.Fill(400, cluster.Patience))
 		t.AwaitFullPass(t.Keepers())
-		t.Inflict(trial.Wipe, t.Zones("site-a", "site-b"))
-		rebuildWithout(t, t.Zones("site-a", "site-b").Except(t.Keepers()...))
+		lose(t, t.Zones("site-a", "site-b").Except(t.Keepers()...))
 	})
 }
 
-// rebuildWithout requires empty keepers to serve every record from five acceptors.
-func rebuildWithout(t *trial.Trial, destroyed cluster.Nodes) {
+// loseInMidWrite wipes every keeper and two acceptors, and requires every record to be served from the other five.
+func loseInMidWrite(t *trial.Trial, destroyed cluster.Nodes) {
+	t.Inflict(trial.Wipe, destroyed.And(t.Keepers()...))
 	t.Revive(t.Keepers())
 	t.Eventually(func() error { return serveWithout(t, destroyed) })
+	t.ExpectService(t.Keepers())
+	t.ReadBack(t.Keepers())
+}
+
+// loseBetweenWrites does so at a moment when those five hold the same slots, and allows no `declare-lost`.
+// Stopping the load would not ensure that, since cleaning and the audit trail write too.
+func loseBetweenWrites(t *trial.Trial, destroyed cluster.Nodes) {
+	survivors := t.Acceptors().Except(destroyed...)
+	t.Eventually(func() error {
+		t.Restore()
+		t.Inflict(trial.Kill, t.Keepers())
+		time.Sleep(time.Second) // for what is still on its way to an acceptor's disk
+		details, err := t.Details()
+		t.Must(err)
+		ends := map[int]bool{}
+		for _, acceptor := range survivors {
+			ends[details[acceptor.Name].End] = true
+		}
+		if len(ends) > 1 {
+			return fmt.Errorf("the acceptors' logs end at %v", ends)
+		}
+		return nil
+	})
+	t.Inflict(trial.Wipe, destroyed.And(t.Keepers()...))
+	t.Revive(t.Keepers())
 	t.ExpectService(t.Keepers())
 	t.ReadBack(t.Keepers())
 }

@@ -63,11 +63,21 @@ func fillAtTheDefaultSizes(t *testing.T, role func(*cluster.Cluster) cluster.Nod
 
 // mountOver moves the folder of a node that is down onto a disk of its own.
 func mountOver(t *testing.T, node *cluster.Node, mebibytes int) error {
+	if err := tryMountOver(t, node, mebibytes); err != nil {
+		t.Skipf("this test needs to mount a tmpfs: %v", err)
+	}
+	return nil
+}
+
+// tryMountOver leaves the folder as it was if it cannot mount.
+func tryMountOver(t *testing.T, node *cluster.Node, mebibytes int) error {
 	aside := node.Data() + ".aside"
 	must(t, errors.Join(os.Rename(node.Data(), aside), os.Mkdir(node.Data(), 0o700)))
 	if err := syscall.Mount("small", node.Data(), "tmpfs", 0, fmt.Sprintf("size=%dm,mode=700", mebibytes)); err != nil {
-		t.Skipf("this test needs to mount a tmpfs: %v", err)
+		must(t, errors.Join(os.Remove(node.Data()), os.Rename(aside, node.Data())))
+		return err
 	}
 	t.Cleanup(func() { _ = syscall.Unmount(node.Data(), syscall.MNT_DETACH) })
-	return os.CopyFS(node.Data(), os.DirFS(aside))
+	must(t, os.CopyFS(node.Data(), os.DirFS(aside)))
+	return nil
 }

@@ -5,8 +5,6 @@ package scenarios
 import (
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -39,10 +37,9 @@ func TestAnOverloadIsRefusedOnArrivalAndTheRestIsSaved(t *testing.T) {
 
 func TestAnOverloadOfTheSlowestDisksSavesMostOfWhatItCould(t *testing.T) {
 	t.Parallel()
-	all := func(c *cluster.Cluster) cluster.Nodes { return c.Nodes }
 	for name, it := range map[string]overload{
 		"beside the default scrub": {"ssms", (*cluster.Cluster).Keepers, 1e6, 8 << 10, 2, "8MiB"},
-		"all ten disks":            {"shamir", all, 1e6, 8 << 10, 2, "16KiB"},
+		"all ten disks":            {"shamir", allNodes, 1e6, 8 << 10, 2, "16KiB"},
 	} {
 		t.Run(name, it.run)
 	}
@@ -106,38 +103,19 @@ func (o overload) run(t *testing.T) {
 
 // start returns ten clients for each keeper, in turn.
 func (o overload) start(t *testing.T) (clients []*clientv3.Client) {
-	must := func(err error) {
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	c := cluster.ForTest(t, cluster.Options{Sharing: o.sharing, WAN: true, Tuning: map[string]any{"scrub_bytes_per_second": o.scrub}})
-	trigger := filepath.Join(c.Dir, "slow")
-	// The real disk's time would be added to the staged bottleneck's, and other tests can stall it for seconds.
-	c.Nodes.Kill()
-	for _, node := range c.Nodes {
-		must(mountOver(t, node, 8<<10))
-	}
-	if o.slowDisks != nil {
-		library := compileSlowDisk(t)
-		for _, node := range o.slowDisks(c) {
-			node.Env = append(node.Env, "LD_PRELOAD="+library, "SLOW_DISK_WHILE="+trigger)
-		}
-	}
-	must(c.Nodes.Start())
-	must(c.AwaitHealthy())
+	// The real disk's time would be added to the staged bottleneck's.
+	c := slowableInMemory(t, cluster.Options{Sharing: o.sharing, WAN: true, Tuning: map[string]any{"scrub_bytes_per_second": o.scrub}}, o.slowDisks)
 	for i := range 30 {
 		client, err := c.Client(c.Keepers()[i%3])
-		must(err)
+		must(t, err)
 		t.Cleanup(func() { client.Close() })
-		must(thinPut(client, "canary", ""))
+		must(t, thinPut(client, "canary", ""))
 		clients = append(clients, client)
 	}
 	if o.slowDisks == nil {
 		c.Keepers().Shape(cluster.Uplink{BytesPerSecond: 50 * mbit})
 	} else {
-		must(os.WriteFile(trigger+".new", fmt.Append(nil, 0, 0, 1e6/1024), 0o600))
-		must(os.Rename(trigger+".new", trigger))
+		slowDisk{kibPerSecond: 1_000_000 / 1024}.begin(t, c)
 	}
 	return clients
 }

@@ -341,16 +341,19 @@ func onUplink(shape cluster.Uplink) fault {
 
 func (disk slowDisk) inflict(t *trial.Trial, nodes cluster.Nodes) func() {
 	t.Note("give %v the disk %+v", nodes, disk)
-	settings := fmt.Append(nil, disk.read.Milliseconds(), disk.sync.Milliseconds(), disk.kibPerSecond)
 	for _, node := range nodes {
-		trigger := triggerOf(t, node)
-		t.Must(errors.Join(os.WriteFile(trigger+".new", settings, 0o600), os.Rename(trigger+".new", trigger)))
+		t.Must(disk.writeTo(triggerOf(t, node)))
 	}
 	return func() {
 		for _, node := range nodes {
 			t.Must(os.Remove(triggerOf(t, node)))
 		}
 	}
+}
+
+func (disk slowDisk) writeTo(trigger string) error {
+	settings := fmt.Append(nil, disk.read.Milliseconds(), disk.sync.Milliseconds(), disk.kibPerSecond)
+	return errors.Join(os.WriteFile(trigger+".new", settings, 0o600), os.Rename(trigger+".new", trigger))
 }
 
 func compileSlowDisk(t *testing.T) (library string) {

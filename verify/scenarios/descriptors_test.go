@@ -40,7 +40,7 @@ func TestTooLowALimitOnFilesIsRefusedAtStart(t *testing.T) {
 // Meanwhile another keeper restarts, and an honest client makes a new connection for each write.
 func TestCrowdsAtEveryPortLeaveRoomForOthers(t *testing.T) {
 	const files, each = 1024, 400
-	c := cluster.ForTest(t, cluster.Options{Tuning: map[string]any{"segment_bytes": "32KiB"}})
+	c := cluster.ForTest(t, cluster.Options{Direct: true, Tuning: map[string]any{"segment_bytes": "32KiB"}})
 	rogue := rogueEnrol(t, c, true, false)
 	rogue.NextProtos = []string{"h2"}
 	keeper, hello := c.Keepers()[0], plainHello(t)

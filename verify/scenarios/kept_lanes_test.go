@@ -29,7 +29,7 @@ func TestASlowReaderOnManyConnectionsDoesNotShutOutLongReads(t *testing.T) {
 
 // One client takes a response of so many mebibytes on each connection, at 8 KiB a second.
 func expectLongReadsBesideSlowReaders(t *testing.T, connections, mebibytes int) {
-	c := cluster.ForTest(t, cluster.Options{})
+	c := cluster.ForTest(t, cluster.Options{Direct: true})
 	keeper := c.Keepers()[2]
 	admin, identity := connect(t, c, keeper), rogueEnrol(t, c, true, false)
 	for prefix, records := range map[string]int{roguePrefix: mebibytes, "other": 6} {

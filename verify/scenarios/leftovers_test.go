@@ -18,7 +18,7 @@ import (
 // HTTP/2 keeps all those streams, so the keeper must stop taking more, until the connection has ended.
 func TestAnswersThatAreResetUnsentDoNotPileUp(t *testing.T) {
 	const atOnce, callsMax = 1000, 300_000
-	c := cluster.ForTest(t, cluster.Options{})
+	c := cluster.ForTest(t, cluster.Options{Direct: true})
 	identity := rogueEnrol(t, c, true, false)
 	keeper, err := c.Leader()
 	must(t, err)
@@ -75,7 +75,7 @@ func dialByHand(t *testing.T, identity *tls.Config, keeper *cluster.Node) *tls.C
 // Its name must run out of room for such connections, and another's must not.
 func TestConnectionsThatWereOnceBusyDoNotPileUp(t *testing.T) {
 	const connectionsMax = 700
-	c := cluster.ForTest(t, cluster.Options{})
+	c := cluster.ForTest(t, cluster.Options{Direct: true})
 	keeper, identity := c.Keepers()[0], rogueEnrol(t, c, true, false)
 	before, connections := rogueResident(t, keeper), 0
 	for connections < connectionsMax && h2Burst(t, identity, keeper) == nil {

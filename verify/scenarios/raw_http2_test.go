@@ -224,7 +224,7 @@ func TestResetsThatGoOnLeaveAKeeperSmall(t *testing.T) {
 
 func endureRawAttacks(t *testing.T, attacks []rawAttack, connections int, span time.Duration) {
 	const waitMax, growthMax = 2 * time.Second, 400 << 20
-	c := cluster.ForTest(t, cluster.Options{})
+	c := cluster.ForTest(t, cluster.Options{Direct: true})
 	rogueEnrol(t, c, true, true)
 	keeper := c.Keepers()[0]
 	honest, err := c.Client(keeper)

@@ -21,7 +21,7 @@ import (
 // call to themselves, so that the forwarding keeper's queue stays full.
 func TestIdleWatchesThatFillTheForwardingQueueRefuseNoRead(t *testing.T) {
 	t.Parallel()
-	c := cluster.ForTest(t, cluster.Options{SpareKeeper: true})
+	c := cluster.ForTest(t, cluster.Options{Direct: true, SpareKeeper: true})
 	keeper, identity := c.Named("keeper-spare"), rogueEnrol(t, c, true, false)
 	admin, rogue := connect(t, c, keeper), rogueConnect(t, identity, keeper)
 	key := []byte(roguePrefix + strings.Repeat("k", 32<<10-2))
@@ -53,7 +53,7 @@ func TestIdleWatchesThatFillTheForwardingQueueRefuseNoRead(t *testing.T) {
 // Both clients are at one keeper that forwards. No connection of the flood holds much by itself.
 func TestAFloodOnManyConnectionsOfAForwardingKeeperGetsNoOtherClientRefused(t *testing.T) {
 	t.Parallel()
-	c := cluster.ForTest(t, cluster.Options{SpareKeeper: true, Tuning: map[string]any{"queue_bytes": "8MiB"}})
+	c := cluster.ForTest(t, cluster.Options{Direct: true, SpareKeeper: true, Tuning: map[string]any{"queue_bytes": "8MiB"}})
 	keeper, identity := c.Named("keeper-spare"), rogueEnrol(t, c, true, true)
 	admin := connect(t, c, keeper)
 	rogueLiveKeys(t, admin)
@@ -88,7 +88,7 @@ func TestAFloodOnManyConnectionsOfAForwardingKeeperGetsNoOtherClientRefused(t *t
 // Stalled watchers take all the room for pages that their name has.
 func TestStalledWatchersKeepNoOtherWatchFromItsEvents(t *testing.T) {
 	t.Parallel()
-	c := cluster.ForTest(t, cluster.Options{})
+	c := cluster.ForTest(t, cluster.Options{Direct: true})
 	keeper, identity := c.Keepers()[2], rogueEnrol(t, c, true, false)
 	admin, sameName := connect(t, c, keeper), rogueConnect(t, identity, keeper)
 	for i := range 20 {
@@ -125,7 +125,7 @@ func TestStalledWatchersKeepNoOtherWatchFromItsEvents(t *testing.T) {
 // A page's room must not be free for the next watch while a thread is still making that page.
 func TestCancelledWatchesMakeNoPagesBeyondTheirRoom(t *testing.T) {
 	t.Parallel()
-	c := cluster.ForTest(t, cluster.Options{Tuning: map[string]any{"cache_bytes": "8MiB"}})
+	c := cluster.ForTest(t, cluster.Options{Direct: true, Tuning: map[string]any{"cache_bytes": "8MiB"}})
 	keeper, identity := c.Keepers()[2], rogueEnrol(t, c, true, false)
 	admin, rogue := connect(t, c, keeper), rogueConnect(t, identity, keeper)
 	for i := range 64 {

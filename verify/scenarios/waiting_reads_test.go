@@ -17,7 +17,7 @@ import (
 // One client asks for long ranges and reads no answer, so its later reads wait ten seconds for room.
 // Meanwhile another writes twice the disk bound, which takes cleaning.
 func TestReadsThatWaitForRoomHoldUpNoWrite(t *testing.T) {
-	c := cluster.ForTest(t, cluster.Options{Tuning: map[string]any{"segment_bytes": "1MiB", "log_bytes_floor": "32MiB", "history_bytes": "1MiB"}})
+	c := cluster.ForTest(t, cluster.Options{Direct: true, Tuning: map[string]any{"segment_bytes": "1MiB", "log_bytes_floor": "32MiB", "history_bytes": "1MiB"}})
 	leader, err := c.Leader()
 	must(t, err)
 	admin, identity := connect(t, c, leader), rogueEnrol(t, c, true, false)

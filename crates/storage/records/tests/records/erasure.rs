@@ -138,6 +138,26 @@ fn a_large_one_goes_on_under_a_new_leader_and_is_begun_once() {
 }
 
 #[test]
+fn a_second_round_takes_what_a_leader_of_the_release_before_put_behind_the_cursor() {
+    let mut rig = Rig::new(FOREVER);
+    rig.write_all((0..3000).map(|number| put(format!("a/{number}"), "")));
+    begin(&mut rig, 1, "a/");
+    rig.settle();
+    rig.now += Duration::from_secs(1);
+    rig.execute(Vec::new());
+    rig.commit();
+    assert_eq!(rig.write(put("a/0", "late")), Err(records::Rejection::Deleting));
+    // That leader's puts take no notice of the queue.
+    let queue = store::View::get(&rig.reader.snapshot(), b"e").unwrap().unwrap().head().to_vec();
+    rig.plant(b"e", vec![0; queue.len()]);
+    rig.write(put("a/0", "late")).unwrap();
+    rig.plant(b"e", queue);
+    rig.settle();
+    assert_eq!(rig.value_at("a/0", 0), Ok(None));
+    assert_eq!(done(&rig)[0].records, 3001);
+}
+
+#[test]
 fn a_watch_gets_all_other_changes_and_is_cancelled_where_it_would_miss_a_delete() {
     let (mut rig, mut recent) = (Rig::new(FOREVER), Recent::after(1));
     let empty = rig.reader.snapshot();

@@ -57,10 +57,13 @@ pub async fn run(args: Args) -> Result<()> {
     let lists = match &args.prefix {
         Some(prefix) => {
             args.guard.check(prefix)?;
-            confirm(prefix, &shards, args.yes).await?;
-            erase(prefix, &shards).await?.into_iter().map(|it| vec![it]).collect()
+            if !args.yes {
+                confirm(prefix, &shards).await?;
+            }
+            let done = explain_wait(&cluster, erase(prefix, &shards)).await?;
+            done.into_iter().map(|it| vec![it]).collect()
         }
-        None => list(&shards).await?,
+        None => explain_wait(&cluster, list(&shards)).await?,
     };
     if args.no_wait || lists.iter().all(Vec::is_empty) {
         return Ok(());
@@ -72,7 +75,7 @@ pub async fn run(args: Args) -> Result<()> {
         );
     }
     let slots = shards.iter().zip(&lists).map(|(shard, list)| last_slot(shard, list));
-    let slots = try_join_all(slots).await?;
+    let slots = explain_wait(&cluster, try_join_all(slots)).await?;
     let away = await_disks(&cluster, &slots).await?;
     ensure!(
         away.is_empty(),
@@ -89,15 +92,40 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-async fn confirm(prefix: &str, shards: &[Source], has_consented: bool) -> Result<()> {
+/// Says at intervals what holds the leaders up, if anything does.
+async fn explain_wait<T>(cluster: &Cluster, work: impl Future<Output = T>) -> T {
+    let explain = async {
+        loop {
+            sleep(REPORT_INTERVAL).await;
+            let census = Census::of_keepers(cluster).await;
+            let surveys = cluster.shards().iter().map(|shard| Survey::of(&census, shard));
+            surveys.filter_map(|it| obstacle(&it)).for_each(say);
+        }
+    };
+    tokio::select! {
+        outcome = work => outcome,
+        never = explain => never,
+    }
+}
+
+fn obstacle(survey: &Survey) -> Option<String> {
+    let cause = match survey.serving_leader() {
+        None => "no leader; `blindlog status` says why",
+        Some((_, leader)) if leader.low_on_space => {
+            "low on space, and like any delete an erasure waits while the disks are nearly full. \
+             `blindlog status` says where to add space"
+        }
+        Some(_) => return None,
+    };
+    Some(format!("  shard {}: {cause}", survey.shard.id))
+}
+
+async fn confirm(prefix: &str, shards: &[Source]) -> Result<()> {
     let (start, end) = (Bytes::from(prefix.to_owned()), prefix_end(prefix.as_bytes()));
     let counts = shards.iter().map(|it| it.count_between(start.clone(), end.clone()));
     let all = try_join_all(counts).await?.into_iter().sum::<i64>() as usize;
     let summary =
         format!("{} under {prefix:?} for good, and all history there", counted(all, "record"));
-    if has_consented {
-        return Ok(());
-    }
     ensure!(
         stdin().is_terminal(),
         "nothing was changed. This would erase {summary}. If that is meant, add --yes"
@@ -191,9 +219,7 @@ async fn await_disks(cluster: &Cluster, slots: &[Option<Slot>]) -> Result<BTreeS
             let Some(slot) = slot else { continue };
             let survey = Survey::of(&census, shard);
             passes.extend(survey.describe_pass().map(|it| format!("  shard {}: {it}", shard.id)));
-            if survey.serving_leader().is_none() {
-                passes.push(format!("  shard {}: no leader; `blindlog status` says why", shard.id));
-            }
+            passes.extend(obstacle(&survey));
             for answer in &census.answers {
                 let name = answer.node.name.clone();
                 let seat = (shard.id, name.clone(), answer.node.generation);

@@ -35,6 +35,8 @@ pub struct Claim {
     pub opened_bytes: u64,
     /// See [`Reader::doubled_bytes`](crate::Reader::doubled_bytes).
     pub doubled_bytes: u64,
+    /// Whether a keeper's log is in a pass, which writes each record again before the old copy goes.
+    pub is_passing: bool,
 }
 
 impl Account {
@@ -86,6 +88,7 @@ impl Account {
             owed_bytes: sum.owed_bytes + claim.owed_bytes,
             opened_bytes: sum.opened_bytes + claim.opened_bytes,
             doubled_bytes: sum.doubled_bytes + claim.doubled_bytes,
+            is_passing: sum.is_passing || claim.is_passing,
         })
     }
 }

@@ -40,6 +40,10 @@ pub struct Usage {
     pub dealt_from: Slot,
     /// The pass that was [asked for](crate::Transaction::begin_pass), until it is done.
     pub pass: Option<PassProgress>,
+    /// Whether any shard on this disk has such a pass.
+    pub is_any_passing: bool,
+    /// What the other shards on this disk take.
+    pub neighbours_bytes: u64,
 }
 
 /// What the parts of one store have in common.
@@ -203,6 +207,8 @@ impl Reader {
             live_bytes: totals.live_bytes + totals.value_bytes,
             dealt_from: totals.dealt_from,
             pass: totals.pass(),
+            is_any_passing: totals.pass().is_some() || space.is_any_passing,
+            neighbours_bytes: space.neighbours_bytes,
             unwritten_bytes: unflushed + overdue,
             clear_bytes: self.shared.clear_bytes.load(Ordering::Relaxed),
             low_on_space: space.is_low,
@@ -379,12 +385,16 @@ impl Shared {
 
     /// Tells the machine's other shards what this one takes, and works out what is left to it.
     pub fn post_claim(&self, free_bytes: u64) {
+        let is_passing = self.state().mark.totals.pass().is_some();
         let Some(claim) = &mut *self.claim.lock() else { return };
+        claim.is_passing = is_passing;
         (claim.used_bytes, claim.doubled_bytes) =
             (self.entries.bytes_on_disk(), self.entries.log.doubled_bytes());
         let total = self.options.account.post(self.options.shard.0, *claim);
-        *self.space.lock() = Space::new(&self.options, free_bytes, total);
-        self.ceiling.lock().neighbours_bytes = total.used_bytes.saturating_sub(claim.used_bytes);
+        let neighbours_bytes = total.used_bytes.saturating_sub(claim.used_bytes);
+        *self.space.lock() =
+            Space { neighbours_bytes, ..Space::new(&self.options, free_bytes, total) };
+        self.ceiling.lock().neighbours_bytes = neighbours_bytes;
     }
 
     pub fn is_low_on_space(&self) -> bool {

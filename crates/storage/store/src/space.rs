@@ -44,6 +44,8 @@ pub(crate) struct Space {
     pub last_bytes: u64,
     pub is_low: bool,
     pub room: Room,
+    pub is_any_passing: bool,
+    pub neighbours_bytes: u64,
 }
 
 impl IndexSize {
@@ -80,6 +82,8 @@ impl Space {
             ample_bytes: ample_bytes(reserve, quota, value_file_bytes, free_bytes, total),
             last_bytes: free_bytes.saturating_sub(reserve / 16),
             is_low: is_low(reserve, quota),
+            is_any_passing: total.is_passing,
+            neighbours_bytes: 0,
             room: Room {
                 is_critical: free_bytes < reserve / 2 + owed
                     || used > critical_bytes(quota, options),

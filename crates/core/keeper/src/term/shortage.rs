@@ -7,6 +7,7 @@
 //! Garbage and passes make a disk low too, and cleaning ends that. So the history stays while
 //! cleaning gains room. And a shortage that begins during a pass is taken to be the pass's own, since
 //! that writes each record again before the old copy goes. It may borrow the reserve's first half.
+//! Shards share the disks, so the cleaning and the passes of all on this keeper count.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -39,7 +40,7 @@ pub(super) struct Shortage {
 struct Spell {
     began_at: Duration,
     began_in_pass: bool,
-    /// The least that this keeper's log has taken, and the most room that the acceptors have had.
+    /// The least that this keeper's logs have taken, and the most room that the acceptors have had.
     log_bytes: u64,
     room_bytes: u64,
     /// What is left of the log that it began with. Cleaning may have to cross it all to find garbage.
@@ -58,7 +59,8 @@ pub(super) struct Verdict {
 impl Shortage {
     pub fn judge(&mut self, leader: &Leader, cx: &Context) -> Verdict {
         let (usage, room, now) = (cx.log.reader().usage(), leader.room(), cx.now);
-        self.passing_at = usage.pass.map(|_| now).or(self.passing_at);
+        self.passing_at = usage.is_any_passing.then_some(now).or(self.passing_at);
+        let log_bytes = usage.log_bytes + usage.neighbours_bytes;
         if !leader.is_low_on_space() && !usage.low_on_space {
             (self.spell, self.since) = (None, None);
             return Verdict::default();
@@ -69,19 +71,19 @@ impl Shortage {
         let spell = self.spell.get_or_insert(Spell {
             began_at: now,
             began_in_pass: is_passing,
-            log_bytes: usage.log_bytes,
+            log_bytes,
             room_bytes: room.bytes,
             uncleaned: log.clone(),
             gained_at: now,
         });
-        if usage.low_on_space && usage.log_bytes < spell.log_bytes
+        if usage.low_on_space && log_bytes < spell.log_bytes
             || leader.is_low_on_space() && room.bytes > spell.room_bytes
             || !spell.uncleaned.is_empty() && log.start > spell.uncleaned.start
         {
             spell.gained_at = now;
         }
         spell.uncleaned.start = log.start;
-        spell.log_bytes = spell.log_bytes.min(usage.log_bytes);
+        spell.log_bytes = spell.log_bytes.min(log_bytes);
         spell.room_bytes = spell.room_bytes.max(room.bytes);
         let (lasted, is_gaining) =
             (now - spell.began_at, now - spell.gained_at < cx.settings.timing().stall);

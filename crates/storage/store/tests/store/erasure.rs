@@ -90,3 +90,21 @@ fn with_shamir_a_pass_leaves_no_dead_value_in_any_file_though_others_go_on_dying
         rig.check();
     }
 }
+
+#[test]
+fn a_pass_is_known_to_the_other_shards_on_its_disk() {
+    let (path, options) = (tempfile::tempdir().unwrap(), scaled());
+    let mut rig = Rig::new(Folder::lock(path.path(), options.clone()).unwrap(), options);
+    overwrite(&mut rig, 0..100);
+    let account = rig.options.account.clone();
+    assert!(!account.total().is_passing);
+    rig.write(vec![Step::BeginPass(Pass::Values)]);
+    rig.pass(Duration::from_secs(1));
+    assert!(account.total().is_passing);
+    let has_ended = (0..10_000).any(|_| {
+        rig.idle();
+        rig.pass(Duration::from_secs(1));
+        !account.total().is_passing
+    });
+    assert!(has_ended);
+}

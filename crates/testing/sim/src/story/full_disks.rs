@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use config::Tuning;
 use paxos::{AcceptorId, KeeperId, Sharing};
-use segments::Disk;
+use segments::{Claim, Disk};
 use store::Pass;
 
 use super::Story;
@@ -93,6 +93,28 @@ fn a_pass_that_makes_the_disks_low_costs_no_history_and_no_put() {
         assert!(story.has_record(100), "{small:?}, {pass:?}");
         let leader = usize::from(story.leader().0);
         assert_eq!(story.world.keepers[leader].usage().unwrap().pass, None);
+    }
+}
+
+/// TE1.
+#[test]
+fn another_shards_pass_costs_no_history_and_no_put() {
+    for small in [Small::Acceptors, Small::Keepers] {
+        let mut story = with_records(small, 1024);
+        let (oldest, account) =
+            (story.oldest_revision(), story.world.cx.scenario.store.account.clone());
+        account.post(9u8, Claim { is_passing: true, ..Claim::default() });
+        story.wait(2000 * MS);
+        story.leave_room(small, RESERVE_BYTES * 5 / 8);
+        story.require("the disks to be low", is_low);
+        story.send(Operation::Put { key: 100, bytes: 10 });
+        story.wait(100_000 * MS);
+        assert_eq!(story.oldest_revision(), oldest, "{small:?}");
+        assert!(story.has_record(100), "{small:?}");
+
+        account.post(9u8, Claim::default());
+        story.wait(70_000 * MS);
+        assert!(story.oldest_revision() > oldest, "{small:?}: deleting would make no room");
     }
 }
 

@@ -6,9 +6,9 @@
 
 **Cause.** Reads wait for a large delete, only housekeeping advances it, and that stops on a full disk.
 
-**Fix.** Once reads have found it at the same piece for five seconds, they get a view without its range (`records/stalled.rs`). The delete is committed and nothing can write there before its end, so that is linearizable.
-The revision before the delete would not do, since other keys have changed since. Nor do reads always skip the wait: such an answer is ahead of its header's revision, as watchers have yet to get the deletes.
+**Fix.** When the disks hold housekeeping back, the leader commits a mark on the delete. Reads then get a view without its range (`records/stalled.rs`). The delete is committed and nothing can write there before its end, so that is linearizable.
+The revision before the delete would not do, since other keys have changed since. A first fix, by a timer in each reader, [gave two answers at one revision](two-answers-in-a-stalled-delete.md).
 
-**Tests.** `reads_are_answered_as_if_it_had_ended_once_it_has_stood_still`.
+**Tests.** `one_that_full_disks_stop_reads_as_ended_and_each_revision_keeps_its_answer`.
 
-**Cost.** Such a read scans where it would have used the counts. A transaction that also names a revision before the delete still waits.
+**Cost.** Such a read scans where it would have used the counts. The mark is a slot of a few hundred bytes, which must fit as a revocation's does. It takes effect only at `upgrade`.

@@ -199,6 +199,10 @@ impl<M: StateMachine> StateMachine for Configured<M> {
         self.0.housekeep(transaction)
     }
 
+    fn stand_still(&self, transaction: &mut Transaction) -> Result<()> {
+        self.0.stand_still(transaction)
+    }
+
     fn follow(&self, committed: &store::Snapshot) -> Result<()> {
         self.0.follow(committed)
     }

@@ -10,7 +10,6 @@ use crate::counts::Counter;
 use crate::range::Reading;
 use crate::response::{self, KVS, header, key_value, record_bytes};
 use crate::rows::{Counters, open_end};
-use crate::stalled::Readable;
 use crate::{Budget, Failure, Rejection, Request};
 
 /// Some tens of milliseconds' work.
@@ -39,8 +38,7 @@ pub fn read_chunk(
     let view = &Metered { view, meter: &Meter::new(budget.keys, progress) };
     request.check_branches(view)?;
     let counters = Counters::for_client(view)?;
-    let (meter, view) = (view.meter, &Readable::by(request, view, &counters)?);
-    meter.gathering(|| encode_chunk(view, counters, range, budget))
+    view.meter.gathering(|| encode_chunk(view, counters, range, budget))
 }
 
 /// Like [`read_chunk`], of a store that is being loaded, and of no other.
@@ -61,8 +59,8 @@ fn encode_chunk(
 ) -> Result<Bytes, Failure> {
     let bytes_max = budget.response_bytes;
     let reading = Reading { view, counters, budget: &mut budget, sort_bytes: 0 };
-    let revision = reading.revision_of(range)?;
-    let counter = Counter::new(view, &counters, revision);
+    let (revision, readable) = reading.state_for(range)?;
+    let counter = Counter::new(&readable, &counters, revision);
     let mut rows = counter.rows(range.key.clone(), open_end(&range.range_end));
     let (mut chosen, mut bytes, mut next) = (Vec::new(), 0, None);
     while let Some((key, latest)) = rows.next()? {

@@ -4,8 +4,11 @@
 //! each batch, at a revision of its own, whoever leads. Until the last piece, every request that
 //! touches the range is told to wait. So no present state shows a part of it, and other keys go on.
 //! No past state does either: the range stays stored while its revisions are in the history, and a
-//! read at one of them is refused if it would lack what the pieces had deleted by then. Reads do
-//! not wait for one that is [stalled](crate::stalled).
+//! read at one of them is refused if it would lack what the pieces had deleted by then.
+//!
+//! Full disks can stop the pieces for good, so the leader then [marks](mark_stalled) the deletion. To
+//! reads, the range of a marked one is empty at every revision after its beginning, and they do not
+//! wait. None was answered from such a revision before, so each revision keeps one answer.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -14,7 +17,7 @@ use bytes::Bytes;
 use etcd_proto::{DeleteRangeRequest, DeleteRangeResponse, KeyValue, RangeRequest};
 use prost::Message;
 use serde::{Deserialize, Serialize};
-use store::{Error, Transaction, View};
+use store::{Error, Row, Transaction, View};
 
 use crate::counts::Counter;
 use crate::response::header;
@@ -50,6 +53,9 @@ pub(crate) struct Deletion {
     pub end: Bytes,
     /// The keys before this one are deleted.
     pub next: Bytes,
+    /// A byte after the other fields says so.
+    #[serde(skip)]
+    has_stalled: bool,
 }
 
 /// The revisions before and after each of the last deletions.
@@ -103,7 +109,8 @@ pub(crate) fn begin(delete: &DeleteRangeRequest, tx: &mut Transaction) -> Result
         let header = header(counters.revision);
         return Ok(rejection::accept(&DeleteRangeResponse { header, ..Default::default() }));
     }
-    Deletion { revision: counters.revision, next: start.clone(), start, end }.save(tx);
+    let revision = counters.revision;
+    Deletion { revision, next: start.clone(), start, end, has_stalled: false }.save(tx);
     Counters { is_deleting: true, ..counters }.save(tx);
     let header = header(-counters.revision);
     Ok(rejection::accept(&DeleteRangeResponse { header, deleted, prev_kvs: Vec::new() }))
@@ -111,6 +118,22 @@ pub(crate) fn begin(delete: &DeleteRangeRequest, tx: &mut Transaction) -> Result
 
 /// Deletes the next piece.
 pub(crate) fn advance(writing: &mut Writing) -> Result<(), Failure> {
+    delete_piece(writing, PIECE_KEYS)
+}
+
+/// Reads have shown the records at the revision before the deletion, so the mark needs a later one.
+/// Deleting one record makes it.
+pub(crate) fn mark_stalled(writing: &mut Writing) -> Result<(), Failure> {
+    let deletion = Deletion::under_way(writing.tx)?;
+    if deletion.revision == writing.counters.revision {
+        delete_piece(writing, 1)?;
+    } else if !deletion.has_stalled {
+        Deletion { has_stalled: true, ..deletion }.save(writing.tx);
+    }
+    Ok(())
+}
+
+fn delete_piece(writing: &mut Writing, records_max: usize) -> Result<(), Failure> {
     let deletion = Deletion::under_way(writing.tx)?;
     let (mut piece, mut key_bytes, mut next) = (Vec::new(), 0, None);
     for found in Latest::between(writing.tx, &deletion.next, open_end(&deletion.end)) {
@@ -123,6 +146,7 @@ pub(crate) fn advance(writing: &mut Writing) -> Result<(), Failure> {
         piece.push((key, latest));
     }
     piece.retain(|(_, latest)| latest.facts.is_some());
+    next = piece.drain(records_max.min(piece.len())..).next().map(|(key, _)| key).or(next);
     if let Some(from) = next.take_if(|_| piece.is_empty()) {
         let counter = Counter::new(writing.tx, &writing.counters, writing.counters.revision);
         next = counter.skip_empty(from, open_end(&deletion.end))?;
@@ -139,7 +163,7 @@ pub(crate) fn advance(writing: &mut Writing) -> Result<(), Failure> {
             let unswept = ends.0.partition_point(|it| it.1 >= writing.counters.swept.revision);
             ends.0.truncate(ENDS_KEPT.max(unswept));
             if writing.counters.swept.revision < writing.counters.revision {
-                let finished = rows::encode(&Deletion { next: Bytes::new(), ..deletion });
+                let finished = Deletion { next: Bytes::new(), ..deletion }.encode();
                 writing.tx.put(&finished_key(ends.0[0]), &finished, Bytes::new());
             }
             writing.tx.put(ENDS, &rows::encode(&ends), Bytes::new());
@@ -149,25 +173,39 @@ pub(crate) fn advance(writing: &mut Writing) -> Result<(), Failure> {
     Ok(())
 }
 
-/// Refuses a range that would show a part of a finished deletion.
-pub(crate) fn check_past(
+/// Refuses a range that would show a part of a deletion, or returns the stalled one to leave out.
+pub(crate) fn check_read(
     view: &impl View,
     counters: &Counters,
     range: &RangeRequest,
-) -> Result<(), Failure> {
+) -> Result<Option<Deletion>, Failure> {
+    let hides = |it: &Deletion| it.has_stalled && !range.follows_pieces;
+    if counters.is_deleting
+        && let deletion = Deletion::under_way(view)?
+        && !(1..=deletion.revision).contains(&range.revision)
+        && deletion.touches(&range.key, &range.range_end)
+    {
+        return if hides(&deletion) { Ok(Some(deletion)) } else { Err(Rejection::Deleting.into()) };
+    }
+    if !(1..counters.revision).contains(&range.revision) {
+        return Ok(None);
+    }
     let is_within = |&(before, last): &(i64, i64)| (before + 1..last).contains(&range.revision);
     let Some((before, last)) = Ends::load(view)?.0.into_iter().find(is_within) else {
-        return Ok(());
+        return Ok(None);
     };
     let deletion = Deletion::load(view, &finished_key((before, last)))?;
     if !deletion.touches(&range.key, &range.range_end) {
-        return Ok(());
+        return Ok(None);
+    }
+    if hides(&deletion) {
+        return Ok(Some(deletion));
     }
     // Pieces go in the order of the keys, so none had passed a record that was still there.
     let counter = Counter::new(view, counters, range.revision);
     let is_intact = range.key >= deletion.start
         && counter.count(deletion.start, Some(&successor(&range.key)))? > 0;
-    if is_intact { Ok(()) } else { Err(Rejection::WithinDelete { before, last }.into()) }
+    if is_intact { Ok(None) } else { Err(Rejection::WithinDelete { before, last }.into()) }
 }
 
 /// Each deletion whose pieces come at `revision` or later, as one change at the first revision that
@@ -212,11 +250,11 @@ pub(crate) fn blur_bounds(
     }
     for found in Vec::from_iter(tx.scan(FINISHED, Some(&prefix_end(FINISHED)))) {
         let (row_key, row) = found?;
-        let deletion: Deletion = rows::decode(&row)?;
+        let deletion = Deletion::decode(&row)?;
         if has_name(&deletion) {
             let start = if is_name(&deletion.start) { prefix.clone() } else { deletion.start };
             let end = if is_name(&deletion.end) { prefix_end(prefix) } else { deletion.end };
-            tx.put(&row_key, &rows::encode(&Deletion { start, end, ..deletion }), Bytes::new());
+            tx.put(&row_key, &Deletion { start, end, ..deletion }.encode(), Bytes::new());
         }
     }
     Ok(true)
@@ -247,11 +285,22 @@ impl Deletion {
     }
 
     fn load(view: &impl View, key: &[u8]) -> Result<Self, Error> {
-        rows::decode(&view.get(key)?.ok_or_else(inconsistent)?)
+        Self::decode(&view.get(key)?.ok_or_else(inconsistent)?)
+    }
+
+    fn decode(row: &Row) -> Result<Self, Error> {
+        let (deletion, rest) = rows::take(row.head())?;
+        Ok(Self { has_stalled: !rest.is_empty(), ..deletion })
+    }
+
+    fn encode(&self) -> rows::Buffer {
+        let mut head = rows::encode(self);
+        head.extend(self.has_stalled.then_some(1));
+        head
     }
 
     fn save(&self, tx: &mut Transaction) {
-        tx.put(ROW, &rows::encode(self), Bytes::new());
+        tx.put(ROW, &self.encode(), Bytes::new());
     }
 
     /// `end` is as in a request.

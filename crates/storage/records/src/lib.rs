@@ -75,7 +75,6 @@ use ids::Ids;
 use leases::{LeaseClock, Leasing};
 use range::Reading;
 use rows::{Counters, Latest};
-use stalled::Readable;
 use sweep::Pace;
 use upcoming::Upcoming;
 use write::Writing;
@@ -190,10 +189,19 @@ impl Records {
     fn delete_in_background(&self, tx: &mut Transaction) -> Result<(), Failure> {
         self.leasing(tx).expire()?;
         if Counters::load(tx)?.is_deleting {
-            let mut writing = Writing::begin(tx, 0, *self.history_age.lock())?;
-            deletion::advance(&mut writing)?;
-            self.pace.count(writing.finish());
+            self.delete_large(tx, deletion::advance)?;
         }
+        Ok(())
+    }
+
+    fn delete_large(
+        &self,
+        tx: &mut Transaction,
+        step: fn(&mut Writing) -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
+        let mut writing = Writing::begin(tx, 0, *self.history_age.lock())?;
+        step(&mut writing)?;
+        self.pace.count(writing.finish());
         Ok(())
     }
 
@@ -336,6 +344,14 @@ impl StateMachine for Records {
         erasure::housekeep(tx, retention.age)
     }
 
+    /// Release 0.2.0 would ignore the mark, and give other answers.
+    fn stand_still(&self, tx: &mut Transaction) -> Result<(), store::Error> {
+        if Counters::load(tx)?.is_deleting && self.is_upgraded() {
+            self.delete_large(tx, deletion::mark_stalled).map_err(Failure::into_fault)?;
+        }
+        Ok(())
+    }
+
     fn follow(&self, committed: &store::Snapshot) -> Result<(), store::Error> {
         self.upcoming.follow(committed)?;
         self.ids.follow(committed)
@@ -370,7 +386,6 @@ pub fn read_until_cancelled(
     let view = &Metered { view, meter };
     request.check_branches(view)?;
     let (counters, sort_bytes) = (Counters::for_client(view)?, budget.response_bytes);
-    let view = &Readable::by(request, view, &counters)?;
     let mut reading = Reading { view, counters, budget: &mut budget, sort_bytes };
     meter.gathering(|| match request {
         Request::Range(range) => reading.range(range),
@@ -391,8 +406,8 @@ pub fn read_part(
     let view = &Metered { view, meter: &Meter::new(budget.keys, progress) };
     request.check_branches(view)?;
     let counters = Counters::for_client(view)?;
-    let (meter, view) = (view.meter, &Readable::by(request, view, &counters)?);
-    meter.gathering(|| Reading { view, counters, budget: &mut budget, sort_bytes: 0 }.part(range))
+    view.meter
+        .gathering(|| Reading { view, counters, budget: &mut budget, sort_bytes: 0 }.part(range))
 }
 
 /// The revision of the last change in `view`.

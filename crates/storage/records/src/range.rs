@@ -11,7 +11,8 @@ use crate::choice::{Choice, limit, needs_values};
 use crate::counts::Counter;
 use crate::response::{self, KVS, PREV_KVS, header, key_value, record_bytes};
 use crate::rows::{Counters, Latest, Record, open_end, successor};
-use crate::{Failure, KeysByValue, Rejection, deletion};
+use crate::stalled::Readable;
+use crate::{Failure, KeysByValue, Rejection};
 
 /// Each takes some 300 bytes while its value is read.
 const RECORDS_READ_AT_ONCE: usize = 64 << 10;
@@ -95,7 +96,7 @@ impl<V: View> Reading<'_, V> {
         request: &RangeRequest,
         mut visit: impl FnMut(&Bytes, Record, &[u8]) -> Result<(), Rejection>,
     ) -> Result<Found, Failure> {
-        let revision = self.revision_of(request)?;
+        let (revision, view) = self.state_for(request)?;
         let limit = limit(request);
         let considered_max = match request.sort_order() {
             _ if request.count_only => 0,
@@ -118,7 +119,7 @@ impl<V: View> Reading<'_, V> {
             Ok::<_, Failure>(())
         };
         if request.range_end.is_empty() {
-            if let Some(latest) = Latest::load(self.view, &request.key)?
+            if let Some(latest) = Latest::load(&view, &request.key)?
                 && let Some(record) = latest.record_at(self.view, revision)?
             {
                 admit(&request.key, record, &mut found)?;
@@ -126,7 +127,7 @@ impl<V: View> Reading<'_, V> {
             return Ok(found);
         }
 
-        let counter = Counter::new(self.view, &self.counters, revision);
+        let counter = Counter::new(&view, &self.counters, revision);
         let (mut from, to) = (request.key.clone(), open_end(&request.range_end));
         if request.count_only {
             return Ok(Found { count: counter.count(from, to)?, admitted: 0 });
@@ -181,14 +182,11 @@ impl<V: View> Reading<'_, V> {
         response::open(&before, records_bytes)
     }
 
-    /// The revision that `request` reads.
-    pub fn revision_of(&self, request: &RangeRequest) -> Result<i64, Failure> {
+    /// The revision that `request` reads, and the view in which it is to find its keys.
+    pub fn state_for(&self, request: &RangeRequest) -> Result<(i64, Readable<'_, V>), Failure> {
         let revision = if request.revision > 0 { request.revision } else { self.counters.revision };
         self.check_revision(revision)?;
-        if revision < self.counters.revision {
-            deletion::check_past(self.view, &self.counters, request)?;
-        }
-        Ok(revision)
+        Ok((revision, Readable::by(request, self.view, &self.counters)?))
     }
 
     pub fn check_revision(&self, revision: i64) -> Result<(), Failure> {

@@ -545,7 +545,7 @@ pub fn decode<T: DeserializeOwned>(row: &Row) -> Result<T, Error> {
     postcard::from_bytes(row.head()).map_err(|_| inconsistent())
 }
 
-fn take<T: DeserializeOwned>(head: &[u8]) -> Result<(T, &[u8]), Error> {
+pub fn take<T: DeserializeOwned>(head: &[u8]) -> Result<(T, &[u8]), Error> {
     postcard::take_from_bytes(head).map_err(|_| inconsistent())
 }
 

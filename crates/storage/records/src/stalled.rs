@@ -1,63 +1,23 @@
-//! Reads wait for a [large delete](crate::deletion) only while it gets on. On full disks it cannot, so
-//! they are then answered as if it had ended: nothing can stop it, or write into its range before that.
-
-use std::time::{Duration, Instant};
+//! A [`Readable`] view leaves out the range of a [large delete](crate::deletion) that full disks stopped.
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use etcd_proto::RangeRequest;
 use store::{Derived, Error, Row, Scan, View, Visit};
 
-use crate::counts::Counts;
-use crate::deletion::Deletion;
 use crate::rows::{Buffer, Counters, latest_range, open_end};
-use crate::{Failure, Rejection, Request};
+use crate::{Failure, deletion};
 
-const PATIENCE: Duration = Duration::from_secs(5);
-
-/// The deletion and the piece that a read last had to wait for, and when one first did.
-#[derive(Default)]
-pub struct Stall(Mutex<Option<(i64, Bytes, Instant)>>);
-
-/// A view without the keys that a stalled deletion is to take.
 pub struct Readable<'a, V> {
     view: &'a V,
     hidden_rows: Option<(Buffer, Buffer)>,
 }
 
-impl Stall {
-    fn has_lasted(&self, deletion: &Deletion) -> bool {
-        let mut seen = self.0.lock();
-        seen.take_if(|it| (it.0, &it.1) != (deletion.revision, &deletion.next));
-        let now = || (deletion.revision, deletion.next.clone(), Instant::now());
-        seen.get_or_insert_with(now).2.elapsed() >= PATIENCE
-    }
-}
-
 impl<'a, V: View> Readable<'a, V> {
-    /// Fails if `request` is to wait.
-    pub fn by(request: &Request, view: &'a V, counters: &Counters) -> Result<Self, Failure> {
-        let checked = request.check_deletion(view, counters);
-        if let Err(Failure::Rejected(Rejection::Deleting)) = checked {
-            let deletion = Deletion::under_way(view)?;
-            if Counts::of(view).is_some_and(|it| it.stall.has_lasted(&deletion))
-                && !matches!(request, Request::Txn(txn) if reads_up_to(txn, deletion.revision))
-            {
-                let rows = latest_range(&deletion.start, open_end(&deletion.end));
-                return Ok(Self { view, hidden_rows: Some(rows) });
-            }
-        }
-        checked.map(|()| Self { view, hidden_rows: None })
+    /// Fails if `range` is to wait, or would show a part of a deletion.
+    pub fn by(range: &RangeRequest, view: &'a V, counters: &Counters) -> Result<Self, Failure> {
+        let stalled = deletion::check_read(view, counters, range)?;
+        Ok(Self { view, hidden_rows: stalled.map(|it| latest_range(&it.start, open_end(&it.end))) })
     }
-}
-
-/// Whether it names `revision` or an earlier one, at which the keys must still show.
-fn reads_up_to(txn: &etcd_proto::TxnRequest, revision: i64) -> bool {
-    use etcd_proto::request_op::Request::{RequestRange, RequestTxn};
-    txn.success.iter().chain(&txn.failure).any(|operation| match &operation.request {
-        Some(RequestRange(range)) => (1..=revision).contains(&range.revision),
-        Some(RequestTxn(inner)) => reads_up_to(inner, revision),
-        _ => false,
-    })
 }
 
 impl<V: View> View for Readable<'_, V> {

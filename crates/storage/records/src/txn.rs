@@ -13,6 +13,7 @@ use crate::erasure::Queue;
 use crate::range::Reading;
 use crate::response::{Response, ResponseOp, TxnResponse, header};
 use crate::rows::Record;
+use crate::stalled::Readable;
 use crate::{Failure, Rejection};
 
 /// The branches that a transaction takes.
@@ -106,8 +107,11 @@ impl<V: View> Reading<'_, V> {
             return Ok(false);
         }
         let mut is_empty = true;
-        let counters = self.counters;
-        for found in present_records(self.view, &counters, &compare.key, &compare.range_end) {
+        let (counters, key, range_end) =
+            (self.counters, compare.key.clone(), compare.range_end.clone());
+        let range = RangeRequest { key, range_end, ..Default::default() };
+        let view = Readable::by(&range, self.view, &counters)?;
+        for found in present_records(&view, &counters, &compare.key, &compare.range_end) {
             is_empty = false;
             if !self.holds_for(compare, &found?.2)? {
                 return Ok(false);

@@ -399,7 +399,9 @@ impl Executor {
     }
 
     fn housekeep(&mut self) -> Result<()> {
-        if !self.budget.holds(Writer::Housekeeping) {
+        if self.budget.holds(Writer::Housekeeping) {
+            self.machine.stand_still(&mut self.tx)?;
+        } else {
             match self.machine.housekeep(&mut self.tx) {
                 Err(Error::Missing(more)) => {
                     self.wanted.add(more);

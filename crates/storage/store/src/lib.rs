@@ -150,6 +150,12 @@ pub trait StateMachine: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Is offered instead while the disks have no room for that. It may write only the few rows that
+    /// reads need in order to go on.
+    fn stand_still(&self, _tx: &mut Transaction) -> Result<()> {
+        Ok(())
+    }
+
     /// Is shown the committed rows on every keeper, as they change, so that what it derives from
     /// them is ready when that keeper comes to lead. No answer may rest on its being called.
     fn follow(&self, _committed: &Snapshot) -> Result<()> {

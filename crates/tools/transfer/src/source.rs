@@ -231,6 +231,8 @@ impl Source {
     }
 
     pub(crate) async fn range(&self, range: RangeRequest) -> Result<RangeResponse> {
+        // An import replays each change on what it has read.
+        let range = RangeRequest { follows_pieces: self.ids.is_some(), ..range };
         let call = |channel| {
             let request = self.request(range.clone());
             let mut client = KvClient::new(channel).max_decoding_message_size(usize::MAX);

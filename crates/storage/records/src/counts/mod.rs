@@ -24,7 +24,6 @@ use store::{Derived, Error, Head, KEY_WORK, Options, PARTS_PER_STEP, Reader, Sna
 
 use crate::erasure::{News, Queue, prefix_end};
 use crate::rows::{Counters, Effect, Stamp, Write, open_end};
-use crate::stalled::Stall;
 use buckets::{Buckets, Change, Saved};
 pub use counter::Counter;
 use inserts::InsertRuns;
@@ -42,8 +41,6 @@ const INSERT_RUN_DIVISOR: usize = 8;
 pub struct Counts {
     state: Mutex<State>,
     turn_work: u64,
-    /// It is here because all snapshots of a store share the counts.
-    pub stall: Stall,
 }
 
 struct State {
@@ -82,7 +79,7 @@ pub fn derive(options: &Options, saved: &[u8]) -> Arc<dyn Derived> {
         erasures: Queue::default(),
     };
     let turn_work = BUCKETS_PER_TURN * KEY_WORK * options.counted_rows_max as u64;
-    Arc::new(Counts { state: Mutex::new(state), turn_work, stall: Stall::default() })
+    Arc::new(Counts { state: Mutex::new(state), turn_work })
 }
 
 type Parsed<'a> = (Option<i64>, Vec<(Stamp, Stamp)>, Vec<Saved<'a>>);

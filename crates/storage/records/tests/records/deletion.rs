@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use etcd_proto::response_op::Response;
+use etcd_proto::{Compare, TxnResponse};
 use etcd_proto::{DeleteRangeResponse, RangeRequest, RangeResponse, WatchCreateRequest};
 use prost::Message;
-use records::{Rejection, Request};
+use records::{Chunk, Records, Rejection, Request};
 
 use crate::rig::*;
 use crate::watch::{page, watch};
@@ -78,24 +80,71 @@ fn deleted(response: bytes::Bytes) -> i64 {
     DeleteRangeResponse::decode(response).unwrap().deleted
 }
 
-#[test]
-fn reads_are_answered_as_if_it_had_ended_once_it_has_stood_still() {
+/// Begins a large delete whose first piece finds only deleted keys, and then fills the disks.
+fn stalled(machine: Records) -> (Rig, i64) {
     let mut rig = Rig::new(FOREVER);
+    rig.lead_with(machine);
+    rig.write_all((0..4000).map(|it| put(format!("la{it:04}"), "")));
+    rig.write(delete("la", "lb")).unwrap();
     rig.write_all((0..700).map(key).chain(["k", "m"].map(String::from)).map(|it| put(it, "1")));
     rig.save();
     let before = rig.revision();
     rig.write(delete("l", "m")).unwrap();
-    let page = Request::Range(RangeRequest { limit: 1, ..everything() });
-    assert_eq!(rig.read(&page, UNLIMITED), Err(Rejection::Deleting));
-    std::thread::sleep(Duration::from_secs(5));
-    assert_eq!(RangeResponse::decode(rig.read(&page, UNLIMITED).unwrap()).unwrap().count, 2);
-    assert_eq!(rig.value_at(&key(699), 0), Ok(None));
-    assert_eq!(rig.value_at(&key(699), before), Ok(Some(bytes(1))));
-    let past = Request::Range(RangeRequest { revision: before, ..everything() });
-    assert_eq!(rig.read(&txn([past]), UNLIMITED), Err(Rejection::Deleting));
+    assert_eq!(rig.revision(), before);
+    assert_eq!(count(&rig, 0), Err(Rejection::Deleting));
+    rig.room.bytes = 0;
+    rig.settle();
+    (rig, before)
+}
 
+fn count(rig: &Rig, revision: i64) -> Result<i64, Rejection> {
+    let page = Request::Range(RangeRequest { limit: 1, revision, ..everything() });
+    rig.read(&page, UNLIMITED).map(|it| RangeResponse::decode(it).unwrap().count)
+}
+
+#[test]
+fn one_that_full_disks_stop_reads_as_ended_and_each_revision_keeps_its_answer() {
+    let (mut rig, before) = stalled(Records::new(FOREVER));
+    let stalled_at = rig.revision();
+    assert_eq!(stalled_at, before + 1, "it went on without room");
+    let at = |revision| RangeRequest { revision, ..everything() };
+    let check = |rig: &Rig| {
+        assert_eq!([before, stalled_at, 0].map(|it| count(rig, it)), [Ok(702), Ok(2), Ok(2)]);
+        assert_eq!(rig.value_at(&key(699), stalled_at), Ok(None));
+        assert_eq!(rig.value_at(&key(699), before), Ok(Some(bytes(1))));
+
+        let ranges = [before, stalled_at, 0].map(|it| RangeRequest { count_only: true, ..at(it) });
+        let Request::Txn(mut all) = txn(ranges.map(Request::Range)) else { unreachable!() };
+        all.compare.push(Compare { key: bytes(key(699)), ..Default::default() });
+        let answer = TxnResponse::decode(rig.read(&Request::Txn(all), UNLIMITED).unwrap()).unwrap();
+        let counts = answer.responses.into_iter().map(|it| match it.response {
+            Some(Response::ResponseRange(range)) => range.count,
+            _ => panic!("not a range"),
+        });
+        assert_eq!(Vec::from_iter(counts), [702, 2, 2]);
+
+        let stream = Request::Range(RangeRequest { key: bytes(key(600)), ..at(stalled_at) });
+        let chunk = records::read_chunk(&rig.reader.snapshot(), &stream, UNLIMITED, None);
+        assert_eq!(chunk.ok().map(|it| Chunk::open(it).unwrap().records), Some(1));
+    };
+    let as_watched = Request::Range(RangeRequest { follows_pieces: true, ..at(stalled_at) });
+    check(&rig);
+    assert_eq!(rig.read(&as_watched, UNLIMITED), Err(Rejection::Deleting));
+
+    rig.room = Default::default();
+    rig.begin_term(FOREVER);
     assert_eq!(rig.write(put("lz", "")), Err(Rejection::Deleting));
-    assert_eq!(rig.read(&page, UNLIMITED), Err(Rejection::Deleting), "it has got on");
+    check(&rig);
+    rig.settle();
+    check(&rig);
+    let refusal = Rejection::WithinDelete { before, last: rig.revision() };
+    assert_eq!(rig.read(&as_watched, UNLIMITED), Err(refusal));
+}
+
+#[test]
+fn none_is_marked_as_stalled_before_the_upgrade() {
+    let (rig, _) = stalled(Records::new(FOREVER).with_upgrade(|| false));
+    assert_eq!(count(&rig, 0), Err(Rejection::Deleting));
 }
 
 #[test]

@@ -250,12 +250,12 @@ impl Reader {
     }
 
     /// Writes and syncs about so many bytes beside the log, for the caller to time. A disk that is
-    /// nearly full is given one block, or nothing.
+    /// down to its reserve is given one block, or nothing.
     pub fn probe(&self, bytes: usize) -> Result<()> {
         if self.is_full() {
             return Ok(());
         }
-        let bytes = if self.ample_bytes() > 1 << 20 { bytes } else { 0 };
+        let bytes = if self.shared.space.lock().unreserved_bytes > 1 << 20 { bytes } else { 0 };
         match self.shared.disk.probe(bytes).map_err(Error::from) {
             Err(error) if error.is_disk_full() => Ok(()),
             result => result,

@@ -40,6 +40,8 @@ pub struct IndexSize {
 pub(crate) struct Space {
     /// How much more it can take, and still be a good way from low.
     pub ample_bytes: u64,
+    /// How much of the disk is free beyond the reserve. A quota does not lower it.
+    pub unreserved_bytes: u64,
     /// How much more it can take of the values without which it cannot lead.
     pub last_bytes: u64,
     pub is_low: bool,
@@ -80,6 +82,7 @@ impl Space {
         let is_within = |it: Limits| !is_low(it.reserve_bytes, it.quota_bytes.unwrap_or(u64::MAX));
         Self {
             ample_bytes: ample_bytes(reserve, quota, value_file_bytes, free_bytes, total),
+            unreserved_bytes: free_bytes.saturating_sub(reserve + owed),
             last_bytes: free_bytes.saturating_sub(reserve / 16),
             is_low: is_low(reserve, quota),
             is_any_passing: total.is_passing,

@@ -14,6 +14,7 @@ mod long_keys;
 mod model;
 mod pipeline;
 mod planted;
+mod probe;
 mod rig;
 mod script;
 mod uncommitted;

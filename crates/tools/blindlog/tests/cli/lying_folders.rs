@@ -17,7 +17,7 @@ use segments::RealDisk;
 use serde_json::Value;
 
 use crate::harness::{Site, assert_refused, eventually};
-use crate::recover::{await_trim_and_calm, fragments_in, large};
+use crate::recover::{await_trim_and_calm, fragments_in, large, put_last};
 
 /// All that a folder holds, to be edited and written again with valid checksums.
 struct Forgery {
@@ -265,7 +265,7 @@ fn lose_a_cluster() -> (Site, (Value, Value)) {
     }
     eventually("a write", || site.etcdctl("put late 1").is_ok());
     site.etcdctl("put latest 2").unwrap();
-    site.etcdctl(&format!("put last-value {}", large("last"))).unwrap();
+    put_last(&site, "last-value", &large("last"));
     let records = everything(&site);
     dev.stop(Signal::TERM);
     (site, records)

@@ -52,10 +52,12 @@ fn rot_fragment(site: &Site, nth: usize) {
     }
 }
 
-/// A keeper's first call is followed by a slot that marks its start in the audit trail. After this,
-/// a test's last write is the last slot.
-fn call_each_keeper(site: &Site) {
+/// Makes a put that is the log's last slot for some seconds. The audit trail could otherwise follow it,
+/// with the mark of a keeper's first call or with a page of earlier calls.
+pub fn put_last(site: &Site, key: &str, value: &str) {
     site.etcdctl("endpoint health").unwrap();
+    site.flush_trail();
+    site.etcdctl(&format!("put {key} {value}")).unwrap();
 }
 
 pub fn await_trim_and_calm(site: &Site) {
@@ -144,7 +146,6 @@ fn salvage_a_trimmed_log(sharing: &str) {
 fn a_folder_that_lags_is_reported_as_a_loss_and_another_makes_it_good() {
     let lost = Site::new();
     let mut dev = lost.dev("");
-    call_each_keeper(&lost);
     lost.etcdctl("put early 1").unwrap();
     eventually("acceptor-7 to hold the write", || {
         let status = lost.status();
@@ -154,7 +155,7 @@ fn a_folder_that_lags_is_reported_as_a_loss_and_another_makes_it_good() {
     rustix::process::kill_process(lost.pid("acceptor-7"), Signal::KILL).unwrap();
     rustix::process::kill_process(lost.pid("acceptor-1"), Signal::KILL).unwrap();
     lost.etcdctl("put late 2").unwrap();
-    lost.etcdctl("put later 3").unwrap();
+    put_last(&lost, "later", "3");
     dev.stop(Signal::TERM);
 
     let report = recover(&lost, &lost.successor(), &[3, 5, 7]).unwrap();
@@ -170,11 +171,11 @@ fn a_folder_that_lags_is_reported_as_a_loss_and_another_makes_it_good() {
 fn a_value_that_is_beyond_saving_is_named_and_goes_only_if_the_operator_says_so() {
     let lost = Site::new();
     let mut dev = lost.dev("");
-    call_each_keeper(&lost);
     lost.signal(&["acceptor-1", "acceptor-2"], Signal::KILL);
-    for (key, word) in [("kept", "old"), ("kept", "new"), ("rotten", "lost"), ("last", "tail")] {
+    for (key, word) in [("kept", "old"), ("kept", "new"), ("rotten", "lost")] {
         lost.etcdctl(&format!("put {key} {}", large(word))).unwrap();
     }
+    put_last(&lost, "last", &large("tail"));
     lost.signal(&["keeper-a1", "keeper-a2", "keeper-b1"], Signal::KILL);
     dev.stop(Signal::TERM);
     let value =

@@ -127,6 +127,13 @@ mod tests {
         assert_eq!(refused(8, 1 << 20, 1, 1).await, 6);
     }
 
+    /// K185. The last would be saved after 3 s of its 5.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "an import was refused")]
+    async fn an_import_that_fits_its_deadline_is_never_refused() {
+        assert!(refused(2000, 8 << 10, 200, 5).await == 0, "an import was refused");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn once_a_write_has_waited_in_vain_the_next_are_refused_at_once() {
         let (importer, has_begun) = (Importer::default(), AtomicBool::new(true));

@@ -158,6 +158,16 @@ mod tests {
         assert!(path.0.bytes() > 64_000_000);
     }
 
+    /// K185. A small write waits behind all that is under way. Alone it takes 22 ms.
+    #[test]
+    #[should_panic(expected = "a small write beside an import took")]
+    fn an_import_delays_a_small_write_by_one_round_trip_at_most() {
+        let mut path = Path::new();
+        path.2 = 1 << 20;
+        let took = path.run(100, 22 * MS, 400.0);
+        assert!(took < 45 * MS, "a small write beside an import took {took:?}");
+    }
+
     #[test]
     fn a_slow_disk_is_never_given_seconds_of_work() {
         for bytes_per_write in [100, 8 << 10, 60 << 10, 300 << 10, 1 << 20, 1500 << 10] {

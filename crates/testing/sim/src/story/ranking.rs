@@ -44,6 +44,19 @@ fn a_leader_that_waits_for_a_core_does_not_blame_its_link() {
     assert_eq!(story.highest_ballot(), ballot);
 }
 
+/// K151. It runs for a twentieth of the time, and the standbys have their cores to themselves.
+#[test]
+#[should_panic(expected = "a starved leader keeps the lead")]
+fn a_leader_that_is_starved_of_cpu_is_replaced() {
+    let mut story = busy();
+    let (leader, ballot) = (Node::Keeper(story.leader()), story.highest_ballot());
+    for _ in 0..50 {
+        story.world.machine(leader).0.paused_until = story.world.cx.now + 380 * MS;
+        story.wait(400 * MS);
+    }
+    assert!(story.highest_ballot() > ballot, "a starved leader keeps the lead");
+}
+
 /// It sends so little that one segment is a twentieth.
 #[test]
 fn a_leader_that_loses_a_stray_packet_does_not_blame_its_link() {
@@ -183,9 +196,7 @@ fn overload_equal_machines(seed: u64) {
         scenario.workload.value_bytes_max = 3000;
     });
     story.world.cx.dice = Dice::new(!seed);
-    for node in story.world.nodes() {
-        story.world.machine(node).0.clock.rate = 1000;
-    }
+    story.set_clocks_true();
     story.require_service("the first start");
     story.wait(2 * SECOND);
     let per_sync = dice.pick(&[0, 0, 20, 150, 300, 1000]) * MS;

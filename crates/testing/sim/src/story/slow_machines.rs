@@ -305,6 +305,7 @@ fn a_rate_that_loss_has_lowered_makes_no_equal_link_look_better() {
 #[test]
 fn writes_whose_outcomes_were_lost_with_a_link_are_soon_given_up() {
     let mut story = calm(Tuning::default(), |scenario| scenario.is_only_shard = true);
+    story.set_clocks_true();
     story.require_service("the first start");
     story.wait(2 * SECOND);
     let [leader, _, standby] = story.keepers();
@@ -327,6 +328,7 @@ fn writes_whose_outcomes_were_lost_with_a_link_are_soon_given_up() {
 fn writes_that_were_applied_while_their_outcomes_were_lost_do_not_wait_long() {
     for (bytes, waiting_for_the_leader) in [(1, 0), (100, 1)] {
         let mut story = calm(Tuning::default(), |scenario| scenario.is_only_shard = true);
+        story.set_clocks_true();
         story.require_service("the first start");
         let [leader, _, standby] = story.keepers();
         let index = usize::from(standby.0);
@@ -638,6 +640,7 @@ fn status_names_the_cause_for_as_long_as_writes_are_refused() {
 fn status_tells_of_a_burst_that_was_refused() {
     let mut story =
         calm(Tuning { queue_bytes: 2000, window_bytes: 2000, ..Tuning::default() }, |_| {});
+    story.set_clocks_true();
     story.require_service("the first start");
     story.wait(5 * SECOND);
     // The keeper has memory for 30.
@@ -665,9 +668,7 @@ pub(super) fn busy() -> Story {
         scenario.workload.pause_max = 40 * MS;
         scenario.workload.value_bytes_max = 3000;
     });
-    for node in story.world.nodes() {
-        story.world.machine(node).0.clock.rate = 1000;
-    }
+    story.set_clocks_true();
     story.require_service("the first start");
     story.wait(2 * SECOND);
     story
@@ -678,6 +679,13 @@ pub(super) fn acceptors(numbers: std::ops::RangeInclusive<u8>) -> impl Iterator<
 }
 
 impl Story {
+    /// For scripts that judge times. Otherwise a clock may run at 0.7 or 1.4 times the true rate.
+    pub(super) fn set_clocks_true(&mut self) {
+        for node in self.world.nodes() {
+            self.world.machine(node).0.clock.rate = 1000;
+        }
+    }
+
     /// The leader, and then the standbys in their order.
     pub(super) fn keepers(&self) -> [KeeperId; 3] {
         let mut keepers = [0, 1, 2].map(KeeperId);

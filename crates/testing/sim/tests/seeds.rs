@@ -60,6 +60,7 @@ fn acceptors_lie_and_every_promise_is_kept() {
         "keeper: an acceptor returned a forged share",
         "sim: fault: a leader was cut off as it committed on the liars' votes",
         "sim: fault: Betrayal",
+        "sim: story: the operator declares acceptors lost",
     ];
     require_paths(&paths, coverage, lying(Seating::Fixed), 700);
 }

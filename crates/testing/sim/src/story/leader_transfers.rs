@@ -19,8 +19,13 @@ const STALL_MAX: Duration = Duration::from_millis(250);
 fn no_client_notices_a_leader_transfer() {
     let mut story = busy();
     for step in [1, 2, 2, 1, 1, 2] {
-        let successor = story.keeper_after_the_leader(step);
-        story.tell(story.leader(), Input::TransferLeadership(Some(successor)));
+        let (leader, successor) = (story.leader(), story.keeper_after_the_leader(step));
+        // A keeper that has just seen a campaign stands back for a while, and MoveLeader waits for that.
+        story.require("the successor to be fit", |world| {
+            let status = world.keepers[usize::from(leader.0)].status(&world.cx);
+            status.is_some_and(|it| it.successors.contains(&successor))
+        });
+        story.tell(leader, Input::TransferLeadership(Some(successor)));
         story.wait(500 * MS);
         assert_eq!(story.leader(), successor);
     }

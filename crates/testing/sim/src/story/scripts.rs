@@ -83,7 +83,8 @@ fn a_standby_that_is_fed_writes_as_fast_as_the_backup() {
         let slowest = statuses.map(|it| it.applied).min().unwrap();
         lag_max = lag_max.max(story.world.cx.oracle.votes.end() - slowest);
     }
-    assert!(lag_max < 200, "a standby was {lag_max} slots behind");
+    // With 100 values of `STORY_SEED` the median was 7, and the most 63. This is a quarter more.
+    assert!(lag_max < 80, "a standby was {lag_max} slots behind");
 }
 
 #[test]

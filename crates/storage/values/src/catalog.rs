@@ -76,7 +76,7 @@ impl Values {
         for (file, name) in &unfinished {
             if name.end == End::Open {
                 let handle = folder.disk.open_to_write(&name.to_string())?;
-                file.load(&*folder.disk, &*handle)?;
+                file.load(folder, &*handle)?;
                 file.cut(&*handle, folder.disk.block_bytes())?;
             }
             file.close_at(file.end(), folder)?;
@@ -92,7 +92,7 @@ impl Values {
         unfinished.retain(|(_, name)| name.end == End::Open);
         for (file, name) in &unfinished {
             let folder = &values.0.folder;
-            folder.open(*name, file.id)?.map(|it| file.load(&*folder.disk, &*it)).transpose()?;
+            folder.open(*name, file.id)?.map(|it| file.load(folder, &*it)).transpose()?;
         }
         unfinished.iter().for_each(|(file, _)| values.0.update(file));
         Ok(values)
@@ -181,6 +181,7 @@ impl Values {
                 disk,
                 handles: Mutex::new(LruCache::unbounded()),
                 recycles: true.into(),
+                has_missed_deaths: false.into(),
             },
             options: Options { file_bytes: options.file_bytes.min(FILE_BYTES_MAX), ..options },
             catalog: RwLock::default(),

@@ -139,6 +139,15 @@ impl Compactor {
     /// Of the values in `range`, only the ascending `live` ones are needed, now or ever again.
     /// Returns those of them that are absent.
     pub fn release(&mut self, range: Range<Address>, live: &[Address]) -> Result<Vec<Address>> {
+        Ok(self.release_in_files(range, live)?.0)
+    }
+
+    /// Also returns the files whose tables could not be read, and in which nothing was marked.
+    fn release_in_files(
+        &mut self,
+        range: Range<Address>,
+        live: &[Address],
+    ) -> Result<(Vec<Address>, Vec<Arc<ValueFile>>)> {
         let start = (vec![Newest::Absent; live.len()], Vec::new());
         let (newest, unread) =
             self.values.fold_files(&range, start, |(newest, unread), file| {
@@ -163,38 +172,50 @@ impl Compactor {
             })?;
         let absent = live.iter().zip(newest).filter(|(_, newest)| *newest != Newest::Present);
         let absent = Vec::from_iter(absent.map(|(&address, _)| address));
-        for file in unread {
+        for file in &unread {
             let next_absent = absent.get(absent.partition_point(|it| it.slot < file.first));
             file.release_unread(range.start..next_absent.copied().unwrap_or(range.end));
         }
         self.has_news = true;
         self.look();
-        Ok(absent)
+        Ok((absent, unread))
     }
 
     /// Releases the first of `slots`, about a file of them, and has each file rewritten that then holds
-    /// any dead value there. `live` ascends. Returns the slot from which to go on.
+    /// any dead value there. `live` ascends. Returns the slot from which to go on, or None once the
+    /// purge is complete. If a dead value may have been copied as a live one, it begins again at 0.
     pub fn purge(
         &mut self,
         slots: Range<Slot>,
         live: impl Iterator<Item = Address>,
         only_old_files: bool,
-    ) -> Result<Slot> {
+    ) -> Result<Option<Slot>> {
         assert!(self.can_purge());
+        if slots.is_empty() {
+            let folder = &self.values.0.folder;
+            return Ok(folder.has_missed_deaths.swap(false, Ordering::Relaxed).then_some(Slot(0)));
+        }
         let end = slots.end.min(self.values.0.next_start(slots.start));
         let range = Address::all_of(slots.start..end);
-        self.release(range.clone(), &Vec::from_iter(live.take_while(|it| it.slot < end)))?;
+        let live = Vec::from_iter(live.take_while(|it| it.slot < end));
+        let (_, unread) = self.release_in_files(range.clone(), &live)?;
+        let folder = &self.values.0.folder;
+        // The owner has closed those that were open when these values died.
+        let is_spared = |file: &ValueFile| {
+            (file.state.read().name)
+                .is_some_and(|it| it.end == End::Open || only_old_files && !it.is_old)
+        };
+        if !unread.iter().all(|file| is_spared(file)) {
+            folder.has_missed_deaths.store(true, Ordering::Relaxed);
+        }
         let purged = &mut self.conversion.as_mut().expect("it is converting").purged;
         purged.clear();
         for file in self.values.0.overlapping(range) {
-            // The owner has closed those that were open when these values died.
-            let is_spared = (file.state.read().name)
-                .is_some_and(|it| it.end == End::Open || only_old_files && !it.is_old);
-            if !is_spared && file.has_remains(&self.values.0.folder)? {
+            if !is_spared(&file) && file.has_remains(folder)? {
                 purged.push(file);
             }
         }
-        Ok(end)
+        Ok(Some(end))
     }
 
     /// Whether the files of the last [`Compactor::purge`] are still there.

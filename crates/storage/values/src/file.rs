@@ -19,6 +19,8 @@ pub(crate) struct Folder {
     pub handles: Mutex<LruCache<FileId, Arc<dyn File>>>,
     /// Whether a deleted file may be kept as a spare.
     pub recycles: AtomicBool,
+    /// Whether a purge could not mark a file's dead values, or a rebuilt table has lost such marks.
+    pub has_missed_deaths: AtomicBool,
 }
 
 pub(crate) struct ValueFile {
@@ -116,7 +118,8 @@ impl ValueFile {
         };
         Ok(match &self.state.read().table {
             Table::Unread => false,
-            Table::InMemory(cells) => live.len() < cells.len(),
+            // The search for its frames passes over one with a bad sector, which may read again.
+            Table::InMemory(_) => true,
             Table::OnDisk(trailer, _) => live.len() < trailer.cells,
         })
     }
@@ -177,7 +180,7 @@ impl ValueFile {
             let cells = state.table.cells(range, &*folder.disk, &*handle, self.id)?;
             let Some((skipped, cells)) = cells else {
                 drop(state);
-                self.load(&*folder.disk, &*handle)?;
+                self.load(folder, &*handle)?;
                 continue;
             };
             let source = Arc::new(Source { file: self.clone(), handle });
@@ -195,8 +198,8 @@ impl ValueFile {
     }
 
     /// Reads the table, or failing that the frames. After an error nothing has changed.
-    pub fn load(&self, disk: &dyn Disk, handle: &dyn File) -> Result<()> {
-        let mut state = self.state.write();
+    pub fn load(&self, folder: &Folder, handle: &dyn File) -> Result<()> {
+        let (disk, mut state) = (&*folder.disk, self.state.write());
         let is_open = state.name.is_some_and(|name| name.end == End::Open);
         let length = handle.length()?;
         let (trailer, cells) = match self.read_table(disk, handle, length)? {
@@ -208,6 +211,7 @@ impl ValueFile {
         if is_open {
             state.end = cells.last().map_or(self.first, |last| last.address.slot + 1);
         }
+        folder.has_missed_deaths.fetch_or(!state.dead.is_empty(), Ordering::Relaxed);
         let end = state.end;
         let kept = cells.iter().filter(|cell| cell.address.slot < end);
         (state.live_bytes, state.dead) = (kept.map(Cell::stored_bytes).sum(), Bits::default());

@@ -65,10 +65,10 @@ impl Purge {
     /// Takes on the next file. No snapshot needs more than `live`.
     pub fn step(&mut self, live: &Live, compactor: &mut Compactor, shared: &Shared) -> Result<()> {
         let Some(Run { goal, next: Some(next) }) = &mut self.running else { return Ok(()) };
-        if next < goal {
-            let (live, only_old_files) =
-                (live.iter_from(Address::first_of(*next)), !shared.options.sealer.includes_key());
-            *next = compactor.purge(*next..*goal, live, only_old_files)?;
+        let (live, only_old_files) =
+            (live.iter_from(Address::first_of(*next)), !shared.options.sealer.includes_key());
+        if let Some(later) = compactor.purge(*next..*goal, live, only_old_files)? {
+            *next = later;
             return Ok(());
         }
         let [old, new] = [self.done_below, *goal].map(|it| format!("{:016}{EXTENSION}", it.0));

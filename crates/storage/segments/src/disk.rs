@@ -15,7 +15,7 @@ use std::time::Instant;
 
 #[cfg(feature = "sim")]
 pub use memory::MemoryDisk;
-pub use real::RealDisk;
+pub use real::{RealDisk, as_file};
 
 use crate::Unreadable;
 

@@ -83,7 +83,7 @@ pub use bookmark::{Bookmark, Unscrubbed};
 pub use carve::{Piece, PieceKind, carve};
 #[cfg(feature = "sim")]
 pub use disk::MemoryDisk;
-pub use disk::{Disk, File, RealDisk, WriteBuffer};
+pub use disk::{Disk, File, RealDisk, WriteBuffer, as_file};
 pub use journal::{Companion, as_replayed, is_journal, replay};
 pub use keyring::{Cipher, CipherId, KeyBytes, Keyring};
 pub use log::{Log, Options};

@@ -92,7 +92,8 @@ impl Maintainer {
 
     /// Says that time has passed, which paces the scrub and the watch on free space.
     pub fn tick(&mut self, elapsed: Duration) {
-        let bytes = self.shared.entries.bytes_on_disk();
+        let index = self.shared.state().checkpoint.size();
+        let bytes = self.shared.entries.bytes_on_disk() + index.young_bytes + index.old_bytes;
         self.scrubber.earn(elapsed, self.shared.options.scrub_pace.bytes_per_second(bytes));
         self.collector.tick(elapsed);
         self.rested += elapsed;

@@ -1,4 +1,4 @@
-//! The [`Scrubber`] reads the log and then the values, round and round, to find rot before a client
+//! The [`Scrubber`] reads the index, the log and the values, round and round, to find rot before a client
 //! does. A pass ends where the log did when it began, or it would follow fast writes for ever.
 
 use std::ops::Range;
@@ -8,6 +8,7 @@ use std::time::Duration;
 use paxos::{Address, Slot};
 use segments::{Bookmark, Disk, Found, ScrubPace, Unscrubbed};
 
+use crate::index::IndexScrub;
 use crate::reader::Shared;
 use crate::{Result, record};
 
@@ -26,6 +27,8 @@ pub(crate) struct Scrubber {
 
 /// What a pass has yet to read.
 struct Remaining {
+    /// The bookmark does not cover it, so it comes first, and a resumed pass goes on without it.
+    index: IndexScrub,
     slots: Range<Slot>,
     /// Up to the end of `slots`.
     values_from: Address,
@@ -36,6 +39,7 @@ impl Scrubber {
     pub fn new(disk: Arc<dyn Disk>, end: Slot) -> Self {
         let (bookmark, rest) = Bookmark::find(disk.clone(), end.0);
         let pass = rest.map(|Unscrubbed { entries, values_from }| Remaining {
+            index: IndexScrub::default(),
             slots: Slot(entries.start)..Slot(entries.end),
             values_from: Address::first_of(Slot(values_from)),
         });
@@ -71,9 +75,15 @@ impl Scrubber {
     }
 
     fn read(&mut self, shared: &Shared, end: Slot, bytes_max: usize) -> Result<bool> {
-        let Remaining { slots, values_from } = self
-            .pass
-            .get_or_insert(Remaining { slots: Slot(0)..end, values_from: Address::default() });
+        let Remaining { index, slots, values_from } = self.pass.get_or_insert_with(|| Remaining {
+            index: shared.state().checkpoint.scrub(),
+            slots: Slot(0)..end,
+            values_from: Address::default(),
+        });
+        if !index.is_done() {
+            self.bookmark.advance(Unscrubbed { entries: 0..slots.end.0, values_from: 0 });
+            return index.step(&*self.disk, bytes_max).map(|()| false);
+        }
         let mark = shared.state().mark.clone();
         slots.start = slots.start.max(mark.chain.start());
         for found in shared.entries.log.scrub(slots.start.0..slots.end.0, bytes_max)? {

@@ -236,6 +236,11 @@ impl Disk for RealDisk {
     }
 }
 
+/// For reading a file that is on no [`Disk`].
+pub fn as_file(cached: fs::File) -> impl File {
+    RealFile { cached, direct: None, account: Account::default() }
+}
+
 impl RealFile {
     /// By its descriptor, since it may have been renamed or deleted.
     fn direct_reader(&self) -> Option<fs::File> {

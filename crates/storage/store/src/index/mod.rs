@@ -10,6 +10,7 @@ mod levels;
 mod lsm;
 #[cfg(feature = "sim")]
 mod memory;
+mod scrub;
 mod table;
 mod tables;
 mod tree;
@@ -26,6 +27,7 @@ pub(crate) use lanes::map_in_lanes;
 pub(crate) use lsm::LsmIndex;
 #[cfg(feature = "sim")]
 pub use memory::MemoryIndex;
+pub use scrub::IndexScrub;
 
 pub use crate::memtable::Memtable;
 use crate::merge::{KeyRange, Layer};
@@ -66,6 +68,11 @@ pub trait Checkpoint: Send + Sync {
     fn derived(&self) -> Result<Bytes>;
 
     fn size(&self) -> IndexSize;
+
+    /// Begins a search for rot in its files.
+    fn scrub(&self) -> IndexScrub {
+        IndexScrub::default()
+    }
 
     fn get(&self, key: &[u8], wait: Wait) -> Result<Option<Row>>;
 

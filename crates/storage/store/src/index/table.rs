@@ -14,7 +14,7 @@ use lsm_tree::table::{Block, BlockHandle, BlockOffset, DataBlock};
 use lsm_tree::{Checksum, CompressionType, InternalValue, SeqNo, Slice};
 use rustix::fs::Advice;
 use rustix::io::ReadWriteFlags;
-use segments::{Cipher, CipherId};
+use segments::{Cipher, CipherId, Disk, File as _, Unreadable, read_around_bad_sectors};
 use serde::{Deserialize, Serialize};
 
 use super::fences::Fences;
@@ -200,6 +200,30 @@ impl TableReader {
             (!*has_ended).then(|| read(position, handle?, has_ended))
         });
         blocks.flatten_ok()
+    }
+
+    /// Checks about `bytes_max` of an encrypted table's blocks on the device, and returns where it
+    /// stopped. A failed read that shows no bad sector is no damage, and gives None.
+    pub fn scrub(&self, disk: &dyn Disk, from: u64, bytes_max: u64) -> Result<Option<u64>> {
+        let rows = self.fences.blocks_from(0).map(|it| (*it.offset(), it.size()));
+        let spans = rows.chain(self.listing.filter).chain([self.listing.fences]);
+        let spans = spans.skip_while(|&(offset, _)| offset < from);
+        let spans = Vec::from_iter(spans.take_while(|&(offset, _)| offset < from + bytes_max));
+        let Some(end) = spans.last().map(|&(offset, size)| offset + u64::from(size)) else {
+            return Ok(None);
+        };
+        let read = || -> Result<_, Unreadable> {
+            let file = segments::as_file(self.file.try_clone()?);
+            (file.read_from_device(from, (end - from) as usize))
+                .or_else(|_| read_around_bad_sectors(disk, &file, from..end))
+        };
+        let Ok(bytes) = read() else { return Ok(None) };
+        for (offset, size) in spans {
+            let start = (offset - from) as usize;
+            let block = bytes.get(start..start + size as usize).ok_or_else(wrong_block)?;
+            self.decoder.decode(BlockHandle::new(BlockOffset(offset), size), block)?;
+        }
+        Ok(Some(end))
     }
 
     /// From the block that may hold `key` to the table's last.

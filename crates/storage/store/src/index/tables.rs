@@ -12,7 +12,7 @@ use paxos::Slot;
 use serde::{Deserialize, Serialize};
 
 use super::table::TableReader;
-use super::{Checkpoint, Mark, lanes};
+use super::{Checkpoint, IndexScrub, Mark, lanes};
 use crate::merge::{KeyRange, Layer};
 use crate::{Error, IndexSize, Result, Row, Wait};
 
@@ -106,6 +106,10 @@ impl Checkpoint for Tables {
 
     fn size(&self) -> IndexSize {
         self.size
+    }
+
+    fn scrub(&self) -> IndexScrub {
+        IndexScrub::of(&self.runs)
     }
 
     fn get(&self, key: &[u8], wait: Wait) -> Result<Option<Row>> {

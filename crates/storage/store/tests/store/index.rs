@@ -99,6 +99,25 @@ fn a_block_of_another_table_is_damage() {
     assert!(is_damage(store.and_then(|it| it.reader.snapshot().get(b"a000/0"))));
 }
 
+/// TG3. The last bytes are the filter's and the fences', which no lookup reads again.
+#[test]
+fn the_scrub_finds_rot_anywhere_in_a_table() {
+    for hundredths in [0, 50, 95, 100] {
+        let (own, mut rig) = filled('a', 1);
+        rig.pass(Duration::from_secs(1));
+        rig.settle();
+        let mut bytes = fs::read(own.path().join(TABLE)).unwrap();
+        let at = (bytes.len() - 1) * hundredths / 100;
+        bytes[at] ^= 1;
+        fs::write(own.path().join(TABLE), bytes).unwrap();
+        let is_found = (0..100).any(|_| {
+            rig.pass(Duration::from_secs(1));
+            is_damage(rig.store.settle())
+        });
+        assert!(is_found, "rot at {at}");
+    }
+}
+
 #[test]
 fn a_block_from_elsewhere_in_its_table_is_damage() {
     let (own, rig) = filled('a', 1);

@@ -1,18 +1,20 @@
-# K135: a leader that no standby hears keeps the lead
-
-**This bug is open.**
+# K135: a leader that no standby heard kept the lead
 
 **Who found it.** The promise check. An independent check of the admitted faults showed it again.
 
-**How it shows.** The leader is cut from both standbys, and all three reach the acceptors. The standbys answer `no leader` until the cut ends, while `status` says that the cluster serves. Nothing is lost.
+**How it showed.** The leader was cut from both standbys, and all three reached the acceptors. The standbys answered `no leader` until the cut ended, while `status` said that the cluster serves. Nothing was lost.
 
 **Cause.** No part of a score says that a leader is heard.
 
-**A fix that was tried.** It needs no new message. In `Keeper::rank`, a standby that has had no heartbeat from the leader for 4.9 s counts the keepers that it hears, and whose `unserved_for` is as long.
-If those are most of the shard's keepers, the best of them takes over, unless it is impaired or the leader would outrank it. Two sides of a cut cannot both be most, so the lead moves once.
-On real processes a standby then saved a put after 6.7 s, and all tests of `keeper` and `sim` passed.
+**Fix** (`Keeper::lack_beside`). A standby that has had no heartbeat from the leader for 4.9 s counts the keepers that it hears, and whose `unserved_for` is as long. If those are most of the shard's keepers, the best of them takes over,
+unless it is impaired or the old leader would take the lead back. Two sides of a cut cannot both be most. No message changed. On real processes a standby saved a put 6.7 s after the cut.
 
-**Why it is not in yet.** `unheardFullLeader` in `verify/scenarios` cuts a leader from both standbys, and needs it to lead until its quota is full. By reading, the fix makes that a race.
-Those scenarios need a setup that leaves no majority, such as one standby down, and then a run beside the fix.
+**A wrong first draft.** The new leader gets what it missed from the acceptors, and may leave the values for later. The old one is whole, and so took the lead straight back.
+Across such a cut, values that a serving leader has yet to fetch now count for neither side (`lack_across_a_cut`).
 
-**Test.** `a_leader_that_is_cut_off_from_both_standbys_is_replaced_once` in the simulator, which is expected to fail.
+**What stays.** A leader that cannot serve yet, as during a long replay from the trim point, still loses the lead to the keeper across the cut. So does one that lacks values, if that keeper runs 0.2.0.
+
+**Tests.** `a_leader_that_is_cut_off_from_both_standbys_is_replaced_once`, `the_lead_stays_with_most_keepers_though_they_lack_values` and `a_leader_that_half_the_keepers_hear_keeps_the_lead` in the simulator.
+The scenarios that cut off a full, hung or crawling leader now keep one standby down. With both up they would pass without their fault, or lose their leader too soon.
+
+**Cost.** Clients that reach only the old leader lose their service, where those of the two others had none.

@@ -9,6 +9,7 @@
 **Fix.** While the leader lacks a current quorum, its sweep ends, and the next begins at the latest gap that has missing values (`term/value_rebuilder.rs`). Each acceptor can cause that only once. The same case now serves after 8 s.
 
 **What stays.** Clients still wait for the values in the gap itself, and for the census and one pass over the index, which give their keys.
+A backfill says that these are all the values, and the index is [not believed](misplaced-index-table.md) before the census. `the_gap_of_an_acceptor_that_clients_need_is_filled_during_the_census` shows that wait, and is expected to fail.
 
 **Test.** `a_leader_without_values_first_fills_the_gap_of_an_acceptor_that_it_needs` in the simulator.
 

@@ -72,11 +72,12 @@ func TestALeaderWithNoRoomThatIsCutOffIsReplaced(t *testing.T) {
 		t.Cut(cramped, others)
 		t.Inflict(trial.Kill, others)
 		crampedGrow(t, others)
-		t.Revive(others)
+		t.Revive(others[:1]) // two would take the lead even from a sound leader
 		t.Eventually(func() error {
 			_, err := t.ClientOf(others[0]).Put(context.Background(), t.Partitions[0]+"canary", "")
 			return err
 		})
+		t.Revive(others[1:])
 		crampedGrow(t, cramped)
 	})
 }

@@ -45,7 +45,7 @@ func TestAFullLeaderIsReplacedByAnUnheardKeeperBehindTheTrimPoint(t *testing.T) 
 	unheardFullLeader(t, nil, separated.AwaitTrim)
 }
 
-// Site-b's keeper uses up its quota. Both keepers at site-a have room.
+// Site-b's keeper uses up its quota. The keepers at site-a have room.
 func unheardFullLeader(t *testing.T, tuning map[string]any, afterTheCut func(*trial.Trial, *cluster.Node)) {
 	t.Parallel()
 	run(t, trial.Options{Load: load.Light, Tuning: tuning}, func(t *trial.Trial) {
@@ -81,10 +81,12 @@ func TestACrawlingLeaderThatHearsNoStandbyIsReplaced(t *testing.T) {
 	})
 }
 
-// unheardLead has the keeper `here` lead, and cuts it off from those `there`.
+// unheardLead has the keeper `here` lead, and cuts it off from the first of those `there`. The other stays
+// down, since two would take the lead even from a sound leader.
 func unheardLead(t *trial.Trial, here, there cluster.Nodes) {
 	t.Inflict(trial.Kill, there)
 	t.ExpectService(here)
 	t.Restore()
+	t.Inflict(trial.Kill, there[1:])
 	t.Sever(here, there)
 }

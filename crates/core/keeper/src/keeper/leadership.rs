@@ -8,7 +8,7 @@ use rand::Rng;
 
 use super::parts::{Keeper, context};
 use crate::messages::{Lead, Message};
-use crate::ranking::{Lack, Resource, lack_of, sort_best_first};
+use crate::ranking::{Lack, Resource, lack_across_a_cut, lack_of, sort_best_first};
 use crate::term::{Context, Term};
 
 /// After every other keeper, even by a clock that runs twice as fast.
@@ -23,10 +23,9 @@ impl Keeper {
     pub(super) fn rank(&mut self, elapsed: Duration, now: Duration) {
         let own = self.term.is_some().then_some(self.score);
         let leader = own.or_else(|| Some(self.other_leader(now)?.0));
-        let rivals =
-            Vec::from_iter(self.candidates(now).into_iter().filter_map(|(id, rival)| {
-                Some((id, lack_of(&leader?, &rival, &self.limits)?, rival))
-            }));
+        let rivals = Vec::from_iter(self.candidates(now).into_iter().filter_map(|(id, rival)| {
+            Some((id, self.lack_beside(&leader?, (id, &rival), now)?, rival))
+        }));
         let (candidacy, ballot) = (&mut self.candidacy, leader.and_then(|it| it.ballot));
         if std::mem::replace(&mut candidacy.ranked, ballot) != ballot {
             candidacy.outranked_for = Duration::ZERO;
@@ -180,6 +179,36 @@ impl Keeper {
         let mut all = Vec::from_iter(all.filter(|(_, it)| it.is_candidate && it.ballot.is_none()));
         sort_best_first(&mut all);
         all
+    }
+
+    /// Why `rival` should replace `leader`, if it should. The lead crosses a cut to the side that has
+    /// most of the keepers, unless the other side would take it back.
+    fn lack_beside(
+        &self,
+        leader: &Score,
+        (id, rival): (KeeperId, &Score),
+        now: Duration,
+    ) -> Option<Lack> {
+        let (limits, patience) = (&self.limits, self.limits.memory);
+        let mut heard = self.peers.heard_within(patience, now);
+        if self.term.is_some() || heard.any(|(it, _)| it.score.keeper == leader.keeper) {
+            return lack_of(leader, rival, limits);
+        }
+        let is_most = |keepers: usize| keepers * 2 > self.members.membership().places().count();
+        let beyond = self.others(now).filter(|&(id, _)| self.peers.silent_since(id, now).is_some());
+        if is_most(beyond.count()) {
+            return lack_across_a_cut(leader, rival, limits);
+        }
+        let unserved = Vec::from_iter(self.peers.alive(now).filter_map(|(id, it)| {
+            it.unserved_for.is_none_or(|time| time > patience).then_some(id)
+        }));
+        let is_unheard =
+            now - self.started_at > patience && is_most(unserved.len()) && unserved.contains(&id);
+        let would_last = rival.ability.has_votes
+            && !rival.is_impaired
+            && lack_across_a_cut(rival, leader, limits).is_none();
+        lack_of(leader, rival, limits)
+            .or((is_unheard && would_last).then_some(Lack::Ability("most keepers cannot hear it")))
     }
 
     fn give_way(&mut self, (heir, rival): (KeeperId, Score), lack: Lack, now: Duration) {

@@ -18,7 +18,9 @@ mod scorer;
 mod trial;
 
 pub(crate) use limits::Limits;
-pub(crate) use order::{Lack, Resource, is_far_slower, lack_of, sort_best_first};
+pub(crate) use order::{
+    Lack, Resource, is_far_slower, lack_across_a_cut, lack_of, sort_best_first,
+};
 pub(crate) use probe::Probe;
 pub(crate) use relay::Relay;
 pub(crate) use scorer::{Scene, Scorer};

@@ -97,6 +97,18 @@ pub(crate) fn lack_of(leader: &Score, rival: &Score, limits: &Limits) -> Option<
     lacks.into_iter().find(|&(is_so, _)| is_so && !is_worse).map(|(_, lack)| lack)
 }
 
+/// The same across a cut. A leader cannot be fed there what it has missed, and rebuilds it from the
+/// acceptors while it serves. So that is held against it only if it cannot serve meanwhile.
+pub(crate) fn lack_across_a_cut(leader: &Score, rival: &Score, limits: &Limits) -> Option<Lack> {
+    let mut leader = *leader;
+    if leader.ability.takes_reads {
+        leader.ability.is_current |= rival.ability.is_current;
+        leader.ability.is_whole |= rival.ability.is_whole;
+        leader.missing_values = None;
+    }
+    lack_of(&leader, rival, limits)
+}
+
 pub(super) fn is_nearly_whole(score: &Score) -> bool {
     score.ability.is_whole || score.missing_values.is_some_and(|it| it <= FEW_VALUES)
 }

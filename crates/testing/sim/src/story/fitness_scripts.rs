@@ -171,7 +171,6 @@ fn a_hung_leader_that_hears_only_a_hung_standby_is_replaced() {
 
 /// K135. Every keeper still reaches every acceptor.
 #[test]
-#[should_panic(expected = "the standbys have no leader")]
 fn a_leader_that_is_cut_off_from_both_standbys_is_replaced_once() {
     let (mut story, [leader, ..]) = with_an_archive();
     let ballot = story.last_ballot();
@@ -182,6 +181,33 @@ fn a_leader_that_is_cut_off_from_both_standbys_is_replaced_once() {
     story.require_service("cutting off the leader");
     story.wait(60 * SECOND);
     assert_eq!(story.last_ballot(), ballot + 1);
+}
+
+/// K135. The old leader stays whole, and the new one gets no value from anyone.
+#[test]
+fn the_lead_stays_with_most_keepers_though_they_lack_values() {
+    let (mut story, [leader, standbys @ ..]) = with_an_archive();
+    story.cut_off(leader);
+    standbys.into_iter().for_each(|id| story.refill_for_ever(id));
+    story.wait(10 * SECOND);
+    assert_ne!(story.leader(), leader, "the standbys have no leader");
+    let ballot = story.last_ballot();
+    story.wait(60 * SECOND);
+    assert_eq!(story.last_ballot(), ballot);
+}
+
+#[test]
+fn a_leader_that_half_the_keepers_hear_keeps_the_lead() {
+    for is_dead in [false, true] {
+        let (mut story, [leader, unserved, other]) = with_an_archive();
+        let ballot = story.last_ballot();
+        story.part_until(Node::Keeper(leader), &[Node::Keeper(unserved)], NEVER);
+        if is_dead {
+            story.crash_for_good(&[Node::Keeper(other)]);
+        }
+        story.wait(30 * SECOND);
+        assert_eq!(story.last_ballot(), ballot, "{is_dead}");
+    }
 }
 
 #[test]
@@ -436,6 +462,21 @@ fn a_gap_is_filled_once_the_census_is_over() {
     }
     story.wait(SECOND);
     assert!(story.world.acceptors[2].votes_to().is_some());
+}
+
+/// K15. Only five acceptors are up, and one of them has missed a value behind the trim point.
+#[test]
+#[should_panic(expected = "clients waited for the census")]
+fn the_gap_of_an_acceptor_that_clients_need_is_filled_during_the_census() {
+    let (mut story, keepers) = with_an_archive();
+    story.world.kill(acceptor(3));
+    story.put(122);
+    story.trim();
+    story.crash_for_good(&[6, 7].map(acceptor));
+    keepers.into_iter().for_each(|id| story.restart_with_a_long_census(id));
+    story.world.start(acceptor(3));
+    story.require_service("a restart of all keepers");
+    assert!(story.is_counting(story.leader()), "clients waited for the census");
 }
 
 /// 120 values whose slots have been trimmed. Returns the leader, and then the standbys in their order.

@@ -8,8 +8,8 @@
 
 **Fix.** A leaver says so only once it has had no term and no request for half an `election_timeout` (`keeper/reconfiguration.rs`). Other keepers ask who leads every 50 ms, so by then they call elsewhere. No message changed.
 
-**What stays.** A leaver that still has calls after five `election_timeout`s is dropped as overdue, and those calls fail.
+A leaver that never says so is dropped as overdue. That took five `election_timeout`s, which is less than a call may last. It now takes `request_timeout` and one `election_timeout`, when each call that the leaver had is over.
 
-**Test.** `a_leader_that_is_moved_away_answers_every_call_before_it_leaves` in the simulator.
+**Tests.** `a_leader_that_is_moved_away_answers_every_call_before_it_leaves` and `a_leaver_is_not_dropped_while_its_write_may_yet_be_answered` in the simulator.
 
-**Cost.** A move off a leader takes about 0.4 s longer.
+**Cost.** A move off a leader takes about 0.4 s longer. A leaver that is too far behind to know of its move is dropped after 5.7 s by default, not 3.5.

@@ -192,9 +192,11 @@ impl Keeper {
             _ => Health::CatchingUp,
         };
         // A keeper retires by what its own log says, and one that is behind may never get that far.
+        // It takes no new calls meanwhile, and those that it has may last until they time out.
+        let tuning = &self.settings.tuning;
         match membership::next_leaver(current, desired, &keepers) {
             Some(leaver) if leaver != self.settings.id => {
-                if now - members.no_leaver_at > stall {
+                if now - members.no_leaver_at > tuning.request_timeout + tuning.election_timeout {
                     keepers[usize::from(leaver.0)] = Health::Overdue;
                 }
             }

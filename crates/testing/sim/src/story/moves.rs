@@ -139,6 +139,24 @@ fn a_leader_that_is_moved_away_answers_every_call_before_it_leaves() {
     assert!(story.world.cx.now < until + 1500 * MS, "it stayed until it was overdue");
 }
 
+/// TA5. The write takes most of `request_timeout`.
+#[test]
+fn a_leaver_is_not_dropped_while_its_write_may_yet_be_answered() {
+    let mut story = pool();
+    let leaver = story.leader();
+    let index = usize::from(leaver.0);
+    story.world.replace(Node::Keeper(leaver), keeper(3));
+    story.step_until(|story| story.world.keepers[index].ballot().is_none());
+    story.wait(100 * MS);
+    let called_at = story.world.cx.now;
+    for host in &mut story.world.acceptors {
+        host.machine.disk_stalled_until = called_at + 4000 * MS;
+    }
+    story.world.call(index, true);
+    story.step_until(|story| !story.world.cx.is_seated(Node::Keeper(leaver)));
+    assert!(story.world.keepers[index].served[0] >= called_at, "it left with a call unanswered");
+}
+
 #[test]
 fn any_two_machines_may_crash_at_any_step_of_an_acceptors_move() {
     let machines = Vec::from_iter((0..3).map(keeper).chain((1..=8).map(acceptor)));

@@ -215,6 +215,17 @@ impl<K: Kind> Pull<K> {
         page.stage = if page.wanted.is_empty() { Stage::Done } else { Stage::Gathering };
     }
 
+    /// Ends each page that waits only for values that are no longer needed. Those may have died, and a
+    /// silent source would then be waited for in vain.
+    pub fn drop_needless(&mut self, mut is_needed: impl FnMut(Address) -> bool) {
+        for page in self.pages.iter_mut().filter(|it| it.stage == Stage::Gathering && it.tried > 0)
+        {
+            if !page.wanted.iter().any(|it| is_needed(K::address(it))) {
+                page.stage = Stage::Done;
+            }
+        }
+    }
+
     /// The values of the first pages, as far as those are done.
     pub fn take_values(&mut self) -> Vec<Value> {
         let done = std::iter::from_fn(|| self.pages.pop_front_if(|it| it.stage == Stage::Done));

@@ -205,6 +205,7 @@ impl Sweep {
         }
         self.go_to_awaited_gap(leader, cx);
         self.search(leader, cx);
+        self.pull.drop_needless(cx.log.reader().missing_filter());
         self.fetch(leader, cx);
         // A write that failed would close this store, and those of the disk's other shards.
         let (values, reader) = (self.pull.take_values(), cx.log.reader());

@@ -162,3 +162,27 @@ fn a_sweep_gets_all_that_enough_sources_have_and_passes_over_the_rest() {
         assert_eq!(BTreeSet::from_iter(sweep::<false>(&nodes, 1000, seed).slots), held(&nodes, 3));
     }
 }
+
+/// Three sources have given all but one value of the page, and the fourth is silent.
+#[test]
+fn a_page_waits_for_no_value_that_has_died() {
+    let mut pull = Pull::<Pieces<false>>::default();
+    let timing = Timing::for_election_timeout(700 * MS);
+    let plan = Plan { threshold: 3, bytes_max: WINDOW_BYTES, timing, now: MS };
+    let offers = [0, 1, 2, 3].map(|node| Offer { node, is_last_resort: false, idle_max: MS });
+    let [live, dead] = [0, 1].map(|it| Address::first_of(Slot(it)));
+    let mut page = Some((vec![live, dead], 2 * PIECE_BYTES));
+    for (node, request, _) in pull.poll(&offers, &plan, |_| page.take()) {
+        pull.handle_answer((node, request.ask), (Address::END, vec![live]), timing, MS);
+    }
+    let sealer = Sealer::new(Sharing::Ssms, Quorums::new(7, 3, 5, 5).unwrap());
+    let body = sealer.seal(&ValueKey::random(&mut StdRng::seed_from_u64(0)), b"");
+    let page = pull.take_ripe(3).unwrap().page;
+    pull.finish(page, vec![Value { address: live, body }]);
+
+    pull.drop_needless(|_| true);
+    assert_eq!(pull.poll(&offers, &plan, |_| None).len(), 1);
+    assert!(pull.take_values().is_empty());
+    pull.drop_needless(|it| it != dead);
+    assert_eq!(Vec::from_iter(pull.take_values().iter().map(|it| it.address)), [live]);
+}

@@ -149,22 +149,30 @@ func (s *Site) Start(nodes ...string) error {
 		if s.Running(node) {
 			continue
 		}
-		log, err := os.OpenFile(s.logPath(node), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
-		if err != nil {
+		if err := s.launch(node, "serve", "--config", s.Machine(node)+"/cluster.toml", "--node", node); err != nil {
 			return err
 		}
-		fmt.Fprintln(log, "--- starting", s.Program, s.Env)
-		p := &process{s.command("serve", "--config", s.Machine(node)+"/cluster.toml", "--node", node), make(chan struct{})}
-		p.Env, p.Stdout, p.Stderr = append(p.Env, s.Env...), log, log
-		if err := errors.Join(p.Start(), log.Close()); err != nil {
-			return err
-		}
-		s.processes[node] = p
-		go func() {
-			_ = p.Wait() // its state is kept in ProcessState
-			close(p.exited)
-		}()
 	}
+	return nil
+}
+
+// launch runs the program in the background, under a name that Log, Running and End take.
+func (s *Site) launch(name string, arguments ...string) error {
+	log, err := os.OpenFile(s.logPath(name), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintln(log, "--- starting", s.Program, s.Env)
+	p := &process{s.command(arguments...), make(chan struct{})}
+	p.Env, p.Stdout, p.Stderr = append(p.Env, s.Env...), log, log
+	if err := errors.Join(p.Start(), log.Close()); err != nil {
+		return err
+	}
+	s.processes[name] = p
+	go func() {
+		_ = p.Wait() // its state is kept in ProcessState
+		close(p.exited)
+	}()
 	return nil
 }
 

@@ -59,8 +59,7 @@ A node that has heard of no commit takes every limit for its own. A leader that 
 ## How much history
 
 A quarter of `live_bytes`, which counts history too, so a third of the current records. Counting only current records would make a large mistaken
-delete shrink its own allowance faster. A delete of more than a quarter of everything still loses its oldest part at once. Sparing that needs a stored
-high-water mark, and is not built.
+delete shrink its own allowance faster. A larger delete is spared by [a stored high-water mark](bugs/a-large-delete-outgrew-the-history.md).
 
 To report the reach, a keeper reads two rows of its own store twice a second. A confirmed read would have cost an idle cluster a round to the acceptors each time.
 

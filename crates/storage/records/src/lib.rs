@@ -334,7 +334,7 @@ impl StateMachine for Records {
         self.delete_in_background(tx).map_err(Failure::into_fault)?;
         self.ids.housekeep(tx)?;
         self.trail.housekeep(tx)?;
-        let retention = (self.retention)().at(tx.live_bytes());
+        let retention = (self.retention)().at(tx, self.is_upgraded())?;
         *self.history_age.lock() = retention.age;
         let date_seconds = clock::Clock::tick(tx, retention.age)?;
         let piece = self.pace.next_piece(self.history_bytes(tx)?, retention);

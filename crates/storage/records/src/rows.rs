@@ -7,6 +7,7 @@
 //! | `c`         | [`Counters`] |           |
 //! | `e`, and more | [erasures](crate::erasure) | |
 //! | `d`, and more | [large deletes](crate::deletion) | |
+//! | `h`         | the most bytes that present records have taken, for the [sweep](crate::sweep) | |
 //! | `i`, and more | [request ids](crate::ids) | |
 //! | `J`         | [the revisions that `recover` left out](crate::salvage) | |
 //! | `k` + key   | [`Latest`]   |           |
@@ -36,6 +37,7 @@ pub const KEY_BYTES_MAX: usize = 32 << 10;
 pub const VERSION_BYTES: usize = 48;
 
 pub const COUNTERS: &[u8] = b"c";
+pub const PEAK: &[u8] = b"h";
 pub const CLOCK: &[u8] = b"t";
 const LATEST: u8 = b'k';
 const VERSION: u8 = b'v';

@@ -6,12 +6,12 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use config::Tuning;
-use store::{Error, Footprint, Transaction};
+use store::{Error, Footprint, Transaction, View};
 
 use crate::counts::Counts;
 use crate::deletion;
 use crate::erasure::Queue;
-use crate::rows::{Counters, Latest, Stamp, Version};
+use crate::rows::{Counters, Latest, PEAK, Stamp, Version, decode, encode};
 use crate::upcoming::Upcoming;
 
 /// A piece passes twice the versions written since the last one, so the sweep gains on any load,
@@ -29,8 +29,11 @@ const PIECE_MAX: usize = 32_768;
 const JUMP_VERSIONS: usize = 32;
 /// Bounds a piece when keys are long.
 const PIECE_KEY_BYTES_MAX: usize = 4 << 20;
-/// By default history may take this part of the live bytes, which include it.
-const LIVE_DIVISOR: u64 = 4;
+/// By default the live bytes may exceed the present records' peak by this part of it. At the peak,
+/// history may thus take a quarter of them.
+const PEAK_DIVISOR: u64 = 3;
+/// The peak is stored again once it has grown by this part.
+const PEAK_STEP_DIVISOR: u64 = 64;
 
 /// How much history is kept if no client compacts it sooner.
 #[derive(Clone, Copy, Debug)]
@@ -50,10 +53,21 @@ impl Retention {
         Self { age, bytes, grows: self.grows || other.grows }
     }
 
-    /// What it comes to in a store of this size.
-    pub(crate) fn at(self, live_bytes: u64) -> Self {
-        let part = if self.grows { live_bytes / LIVE_DIVISOR } else { 0 };
-        Self { bytes: self.bytes.max(part), ..self }
+    /// What it comes to in this store. A delete takes no new room, so history may also fill what the
+    /// records took at their peak. That is stored only if it `may_store`.
+    pub(crate) fn at(self, tx: &mut Transaction, may_store: bool) -> Result<Self, Error> {
+        let live_bytes = tx.live_bytes();
+        if !self.grows || live_bytes + live_bytes / PEAK_DIVISOR <= self.bytes {
+            return Ok(self);
+        }
+        let present_bytes = live_bytes.saturating_sub(Counters::before_batch(tx)?.history_bytes);
+        let stored: u64 = tx.get(PEAK)?.map_or(Ok(0), |row| decode(&row))?;
+        if may_store && present_bytes > stored + stored / PEAK_STEP_DIVISOR {
+            tx.put(PEAK, &encode(&present_bytes), Default::default());
+        }
+        let peak_bytes = stored.max(present_bytes);
+        let allowed_bytes = peak_bytes / PEAK_DIVISOR + (peak_bytes - present_bytes);
+        Ok(Self { bytes: self.bytes.max(allowed_bytes), ..self })
     }
 }
 

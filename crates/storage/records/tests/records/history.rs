@@ -290,6 +290,26 @@ fn by_default_history_may_take_a_quarter_of_the_live_bytes_and_at_least_4_gib() 
     }
 }
 
+/// K107.
+#[test]
+fn by_default_a_delete_of_everything_can_be_undone_and_history_stays_bounded() {
+    let retention = Retention { bytes: 50_000, ..Retention::from(&config::Tuning::default()) };
+    let mut rig = Rig::new(retention);
+    let fill = |rig: &mut Rig| rig.write_all((0..300).map(|n| put(n, vec![0; 10_000])));
+    (0..3).for_each(|_| fill(&mut rig));
+    let before = rig.revision();
+    rig.write(delete("0", "a")).unwrap();
+    rig.begin_term(retention);
+    rig.settle();
+    assert!((0..300).all(|n| matches!(rig.value_at(&n.to_string(), before), Ok(Some(_)))));
+    for _ in 0..6 {
+        fill(&mut rig);
+        rig.write(delete("0", "a")).unwrap();
+        rig.settle();
+        assert!(rig.reader.usage().live_bytes < 4_200_000);
+    }
+}
+
 #[test]
 fn history_says_which_revision_is_the_oldest_and_since_when() {
     let mut rig = Rig::new(FOREVER);

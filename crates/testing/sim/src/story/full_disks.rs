@@ -96,6 +96,21 @@ fn a_pass_that_makes_the_disks_low_costs_no_history_and_no_put() {
     }
 }
 
+/// K108.
+#[test]
+#[should_panic(expected = "all history is gone")]
+fn a_disk_that_is_barely_low_costs_only_the_oldest_history() {
+    let mut story = with_records(Small::Keepers, 1024);
+    story.delete(10..60);
+    let revision = story.world.cx.oracle.history.latest().revision();
+    story.wait(1000 * MS);
+    assert!(story.oldest_revision() < revision - 40);
+    story.leave_room(Small::Keepers, RESERVE_BYTES * 5 / 8);
+    story.require("the disks to be low", is_low);
+    story.wait(70_000 * MS);
+    assert!(story.oldest_revision() < revision, "all history is gone");
+}
+
 /// TE1.
 #[test]
 fn another_shards_pass_costs_no_history_and_no_put() {

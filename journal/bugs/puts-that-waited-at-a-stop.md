@@ -32,5 +32,4 @@ A second after the signal the keeper now refuses all that it has not sent, and f
 | With the links cut to a fifth during the stop | 7 of 16 | 1 of 16 |
 
 The one that is left ended with its connection. A write that has been sent can still need longer than the stop may last.
-An independent reading found that no write which may have been applied can get the new answer. The refusal comes once, so a write that is queued later can still be cut off.
-Lease calls, and writes that a keeper of another shard forwarded, get `too many requests` instead.
+An independent reading found that no write which may have been applied can get the new answer. [K155](a-stop-that-looked-like-an-overload.md) has the rest.

@@ -17,6 +17,8 @@ use crate::errors;
 const WAITS_END: Duration = Duration::from_millis(1000);
 const CALLS_END: Duration = Duration::from_millis(3500);
 const CONNECTIONS_END: Duration = Duration::from_millis(3750);
+/// A write can join a queue late, as when a leader hands it back.
+const REFUSAL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
 enum Stage {
@@ -55,29 +57,30 @@ impl Closing {
                 let late = late.get_or_insert_with(|| Box::pin(self.until(Stage::Late)));
                 late.as_mut().poll(context).map(|()| Err(errors::not_begun()))
             }
-            Poll::Ready(Err(error)) if errors::is_busy(&error) && self.is_late() => {
-                Poll::Ready(Err(errors::not_begun()))
-            }
-            polled => polled,
+            polled => polled.map_err(|error| self.redirect(error)),
         })
         .await
     }
 
+    /// A call that is refused this late will find no room here, so its client is sent elsewhere.
+    pub fn redirect(&self, error: Status) -> Status {
+        let is_late = *self.0.borrow() >= Stage::Late;
+        if is_late && errors::is_busy(&error) { errors::not_begun() } else { error }
+    }
+
     /// Begins, and returns when the process must end. Writes also wait in the keepers' queues, from
     /// where only `refuse_queued` can bring them back.
-    pub async fn run(&self, asked_at: Instant, refuse_queued: impl FnOnce()) {
+    pub async fn run(&self, asked_at: Instant, refuse_queued: impl Fn()) {
         self.0.send_replace(Stage::Begun);
         sleep_until(asked_at + WAITS_END).await;
         self.0.send_replace(Stage::Late);
-        refuse_queued();
-        sleep_until(asked_at + CALLS_END).await;
+        while Instant::now() < asked_at + CALLS_END {
+            refuse_queued();
+            sleep_until((Instant::now() + REFUSAL_INTERVAL).min(asked_at + CALLS_END)).await;
+        }
         tracing::warn!("cutting off the connections that are still in use");
         self.0.send_replace(Stage::Over);
         sleep_until(asked_at + CONNECTIONS_END).await;
-    }
-
-    fn is_late(&self) -> bool {
-        *self.0.borrow() >= Stage::Late
     }
 
     async fn until(&self, stage: Stage) {
@@ -91,6 +94,7 @@ mod tests {
     use std::pin::pin;
 
     use config::Tuning;
+    use tokio::time::sleep;
 
     use super::*;
 
@@ -117,5 +121,33 @@ mod tests {
         let stop = closing.run(Instant::now(), || queue.notify_one());
         let ((), outcome) = tokio::join!(stop, closing.unless_late(write, || true));
         assert_eq!(outcome.unwrap_err().message(), errors::not_begun().message());
+    }
+
+    /// K155.
+    #[tokio::test(start_paused = true)]
+    async fn a_write_that_is_queued_late_is_given_back_too() {
+        let (closing, queue) = (Closing::default(), tokio::sync::Notify::new());
+        let write = async {
+            sleep(WAITS_END * 2).await;
+            tokio::select! {
+                () = queue.notified() => {}
+                () = closing.until_over() => panic!("it was cut off"),
+            }
+        };
+        tokio::join!(closing.run(Instant::now(), || queue.notify_waiters()), write);
+    }
+
+    /// K155. A leader may take all of `request_timeout` over a write, and a stop must end sooner.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "a write that had been sent was cut off")]
+    async fn a_write_that_was_sent_before_the_signal_gets_its_outcome() {
+        let closing = Closing::default();
+        let write = async {
+            tokio::select! {
+                () = sleep(Tuning::default().request_timeout * 9 / 10) => {}
+                () = closing.until_over() => panic!("a write that had been sent was cut off"),
+            }
+        };
+        tokio::join!(closing.run(Instant::now(), || ()), write);
     }
 }

@@ -179,7 +179,9 @@ impl Connection {
         }
         let answer = tokio::select! {
             biased;
-            answer = self.answer(call, &mut meter) => Some(answer),
+            answer = self.answer(call, &mut meter) => {
+                Some(answer.map_err(|it| self.api.closing.redirect(it)))
+            }
             _ = poll_fn(|context| to.poll_reset(context)) => None,
         };
         let Some(answer) = answer else {

@@ -273,6 +273,10 @@ pub(crate) fn answer(host: &Host, from: &Arc<str>, call: Call, back: &net::Sende
             },
             _ => return back.send(Return::Outcome(id, Outcome::NotHere)),
         };
+        // A keeper that stops refuses its queue, and the caller can still try another.
+        if result == Err(Refusal::Busy) && host.keeper_for_others(shard).is_none() {
+            return back.send(Return::Outcome(id, Outcome::NotHere));
+        }
         let configuration = host.identity().view().directory().version();
         let done = |reply| Outcome::Done { configuration, reply };
         back.send(Return::Outcome(id, result.map_or_else(Outcome::Refused, done)));

@@ -11,7 +11,7 @@
 //! The hello names both lives too. That binds nobody, so a keeper can ask before it joins in.
 
 use std::collections::HashMap;
-use std::fs::{self, File};
+use std::fs::File;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -60,14 +60,15 @@ pub(crate) fn note(cluster: &Cluster, node: &str, life: u64) -> Result<()> {
 }
 
 /// If one folder was copied over another there are two, and the directory decides.
-pub(crate) fn noted(cluster: &Cluster, node: &str) -> Option<u64> {
+pub(crate) fn noted(cluster: &Cluster, node: &str) -> Result<Option<u64>> {
     let prefix = format!("{}.", cluster.id);
     let life_in = |name: &str| {
         u64::from_str_radix(name.strip_prefix(&prefix)?.strip_suffix(EXTENSION)?, 16).ok()
     };
-    let files = fs::read_dir(cluster.data_dir(node)).ok()?.flatten();
-    let mut lives = files.filter_map(|it| life_in(it.file_name().to_str()?));
-    lives.next().filter(|_| lives.next().is_none())
+    let folder = cluster.data_dir(node);
+    let files = folders::entries(&folder).map_err(|error| Error::file(&folder, error))?;
+    let mut lives = files.iter().filter_map(|it| life_in(it.file_name().to_str()?));
+    Ok(lives.next().filter(|_| lives.next().is_none()))
 }
 
 impl Identity {

@@ -21,6 +21,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The name of the directory's file, in a node's data folder.
 pub const DIRECTORY_FILE: &str = "directory";
 
+/// That of `cluster.toml`, or why it could not be read.
+type Text = std::result::Result<String, String>;
+
 #[derive(Clone)]
 pub(crate) struct SharedView {
     sender: watch::Sender<Arc<View>>,
@@ -32,14 +35,16 @@ pub(crate) struct SharedView {
 
 /// What the node called `name` knew when it last ran. A damaged directory counts as none.
 pub fn load_view(file: &Cluster, name: &str) -> View {
-    view_with(file, name, fs::read(directory_path(file, name)).ok())
+    read_view(file, name).unwrap_or_else(|_| View::new(file.clone()))
 }
 
-fn view_with(file: &Cluster, name: &str, bytes: Option<Vec<u8>>) -> View {
-    let role = role_of(file, name);
-    let view = View::new(file.clone()).of_role(role).with_life(lives::noted(file, name));
+/// A node that went on after a failed read would forget its life and the revocations, and write over them.
+fn read_view(file: &Cluster, name: &str) -> Result<View> {
+    let (role, path) = (role_of(file, name), directory_path(file, name));
+    let bytes = folders::if_present(fs::read(&path)).map_err(|error| Error::file(&path, error))?;
+    let view = View::new(file.clone()).of_role(role).with_life(lives::noted(file, name)?);
     let stored = bytes.and_then(|it| intact_directory(file, role, &it));
-    stored.and_then(|it| view.merged(&it)).unwrap_or(view)
+    Ok(stored.and_then(|it| view.merged(&it)).unwrap_or(view))
 }
 
 /// Reads a directory's file, unless it is damaged, or another cluster's, or the other role's.
@@ -57,13 +62,7 @@ pub fn decode_directory(file: &[u8]) -> Option<Directory> {
 impl SharedView {
     /// Watches from a thread that ends with the last clone and subscriber.
     pub fn follow(file: &Cluster, name: &str) -> crate::Result<Self> {
-        let path = directory_path(file, name);
-        // A node that went on after a failed read would forget the revocations, and write over them.
-        let bytes = match fs::read(&path) {
-            Err(error) if path.is_file() => return Err(crate::Error::file(&path, error)),
-            bytes => bytes.ok(),
-        };
-        let (sender, receiver) = watch::channel(Arc::new(view_with(file, name, bytes)));
+        let (sender, receiver) = watch::channel(Arc::new(read_view(file, name)?));
         let (publisher, own_name) = (sender.clone(), name.to_owned());
         std::thread::spawn(move || poll(&publisher, &own_name));
         Ok(Self { sender, receiver, taking_life: Arc::default(), name: name.into() })
@@ -133,12 +132,11 @@ fn poll(publisher: &watch::Sender<Arc<View>>, name: &str) {
     let first = publisher.borrow().clone();
     let directory_path = directory_path(first.file(), name);
     let (mut seen, mut saved, mut has_complained) = (None, first.directory().clone(), false);
-    let mut is_life_noted = lives::noted(first.file(), name).is_some();
+    let mut is_life_noted = matches!(lives::noted(first.file(), name), Ok(Some(_)));
     while !publisher.is_closed() {
-        let text = fs::read(first.file().path()).ok();
-        if text != seen {
-            seen = text;
-            reload(publisher, first.file());
+        let text = fs::read_to_string(first.file().path()).map_err(|error| error.to_string());
+        if seen.as_ref() != Some(&text) {
+            reload(publisher, first.file(), seen.insert(text));
         }
         let directory = publisher.borrow().directory().clone();
         // Each of the two files restores the other.
@@ -156,8 +154,10 @@ fn poll(publisher: &watch::Sender<Arc<View>>, name: &str) {
     }
 }
 
-fn reload(publisher: &watch::Sender<Arc<View>>, first: &Cluster) {
-    match Cluster::load(first.path()) {
+fn reload(publisher: &watch::Sender<Arc<View>>, first: &Cluster, text: &Text) {
+    let unread = |error| format!("cannot read {}: {error}", first.path().display());
+    let parse = |text: &String| Cluster::parse(text, first.path()).map_err(|it| it.to_string());
+    match text.as_ref().map_err(unread).and_then(parse) {
         Ok(file) if (file.id, file.charter()) == (first.id, first.charter()) => {
             publisher.send_modify(|view| *view = view.with_file(file).into());
         }

@@ -118,7 +118,8 @@ pub async fn start(cluster: Cluster, name: &str) -> anyhow::Result<Running> {
         full_at: BTreeMap::new(),
     };
     for shard in host.identity.cluster().shards() {
-        if shard.acceptors.iter().any(|it| it == name) || cluster.shard_dir(name, shard.id).exists()
+        if shard.acceptors.iter().any(|it| it == name)
+            || cluster.shard_dir(name, shard.id).try_exists()?
         {
             host.ensure_open(shard.id).await?;
         }

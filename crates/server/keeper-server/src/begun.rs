@@ -17,9 +17,10 @@ const NOTE: &str =
     "This shard has committed. While this file is here, no keeper begins it again.\n";
 
 /// Whether anything in the folder of `file` shows that `shard` has committed a slot. Those that
-/// were salvaged from another cluster do not count.
+/// were salvaged from another cluster do not count. A note that cannot be looked for may be there.
 pub fn has_begun(file: &Cluster, shard: ShardId) -> bool {
-    shard == CONFIGURATION_SHARD && file.version > 0 || path(file, shard).exists()
+    shard == CONFIGURATION_SHARD && file.version > 0
+        || folders::exists(&path(file, shard)).unwrap_or(true)
 }
 
 pub(crate) async fn keep_noted(host: &Host) -> Infallible {

@@ -3,8 +3,8 @@
 //! Syncing a file or a folder does not sync its entry in its parent (see fsync(2)). So all that is
 //! synced inside a new folder can be lost with it, unless each new entry is synced too.
 
-use std::fs::{DirBuilder, File};
-use std::io;
+use std::fs::{self, DirBuilder, DirEntry, File};
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
@@ -21,6 +21,26 @@ pub fn create(path: &Path, mode: u32) -> io::Result<()> {
 /// Makes the folder's entries durable: those that were made, renamed or removed.
 pub fn sync(folder: &Path) -> io::Result<()> {
     descriptors::wait_for(|| File::open(folder))?.sync_all()
+}
+
+/// None if the call found no such file or folder. Any other failure says nothing of what is there.
+pub fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    use ErrorKind::{IsADirectory, NotADirectory, NotFound};
+    match result {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory | IsADirectory) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Unlike [`Path::exists`], it does not take a failure for an absence.
+pub fn exists(path: &Path) -> io::Result<bool> {
+    let named = |error: io::Error| io::Error::new(error.kind(), format!("{path:?}: {error}"));
+    Ok(if_present(path.metadata()).map_err(named)?.is_some())
+}
+
+/// All of the folder's entries, and none if there is no such folder.
+pub fn entries(folder: &Path) -> io::Result<Vec<DirEntry>> {
+    if_present(descriptors::wait_for(|| fs::read_dir(folder)))?.into_iter().flatten().collect()
 }
 
 /// Returns the folders that have a new entry.
@@ -43,6 +63,16 @@ mod tests {
         let (root, path) = (root.path(), root.path().join("data/node"));
         assert_eq!(create_all(&path, PRIVATE).unwrap(), [&root.join("data"), root]);
         assert!(create_all(&path, PRIVATE).unwrap().is_empty());
+    }
+
+    /// Every call on a link to itself fails.
+    #[test]
+    fn a_failure_is_no_absence() {
+        let root = tempfile::tempdir().unwrap();
+        let [absent, failing] = ["absent", "failing"].map(|name| root.path().join(name));
+        std::os::unix::fs::symlink(&failing, &failing).unwrap();
+        assert!(!exists(&absent).unwrap() && entries(&absent).unwrap().is_empty());
+        assert!(exists(&failing).is_err() && entries(&failing).is_err());
     }
 
     #[test]

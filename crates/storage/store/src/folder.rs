@@ -56,9 +56,9 @@ impl Folder {
     }
 
     /// Whether there is a store at `path` whose log opens only with its keyring. It changes nothing.
-    pub fn is_encrypted(path: &Path) -> bool {
-        let mut files = std::fs::read_dir(path.join("log")).into_iter().flatten().flatten();
-        files.any(|file| segments::is_encrypted(&file.file_name().to_string_lossy()))
+    pub fn is_encrypted(path: &Path) -> io::Result<bool> {
+        let files = folders::entries(&path.join("log"))?;
+        Ok(files.iter().any(|file| segments::is_encrypted(&file.file_name().to_string_lossy())))
     }
 
     pub fn new(disk: Arc<dyn Disk>, index: Arc<dyn Index>, options: Options) -> Self {

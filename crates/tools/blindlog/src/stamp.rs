@@ -35,11 +35,12 @@ pub fn claim(folder: &Path, cluster: &Cluster, role: Role, protocol: u32) -> Res
         return raise(folder, cluster, role, protocol);
     }
     check_names(folder)?;
-    if let Some(writer) = roles_by_files(folder, cluster).find(|&it| it != role) {
+    let writers = roles_by_files(folder, cluster)?;
+    if let Some(writer) = writers.iter().find(|&&it| it != role) {
         return check_role(folder, &writer.to_string(), role);
     }
     ensure!(
-        roles_by_files(folder, cluster).next().is_none(),
+        writers.is_empty(),
         "{} holds data and has no stamp, so its format is unknown. Nothing was changed. Put its \
          stamp back, or move the folder away. Only if this release wrote it, for this cluster, is \
          the stamp an empty file called {}",
@@ -64,9 +65,11 @@ pub fn raise(folder: &Path, cluster: &Cluster, role: Role, protocol: u32) -> Res
     let (format, before) = written_under(protocol);
     let stamp = |format| folder.join(name(format, cluster, role));
     let rename = || {
-        for earlier in before.iter().filter(|it| stamp(it).exists()) {
-            fs::rename(stamp(earlier), stamp(format))?;
-            tracing::info!("the data folder goes from format {earlier} to {format}");
+        for earlier in before {
+            if folders::exists(&stamp(earlier))? {
+                fs::rename(stamp(earlier), stamp(format))?;
+                tracing::info!("the data folder goes from format {earlier} to {format}");
+            }
         }
         // Also without a rename: the last start may have been killed between the two.
         folders::sync(folder)
@@ -144,11 +147,14 @@ fn check_role(folder: &Path, writer: &str, role: Role) -> Result<()> {
 }
 
 /// A keeper has a shard's log in a folder of its own, and an acceptor has its files beside each other.
-fn roles_by_files(folder: &Path, cluster: &Cluster) -> impl Iterator<Item = Role> {
-    let shards = cluster.shards().iter().map(|shard| config::shard_folder(folder, shard.id));
-    let files = shards.flat_map(fs::read_dir).flatten().flatten();
-    files.filter_map(|file| match file.path() {
+fn roles_by_files(folder: &Path, cluster: &Cluster) -> Result<Vec<Role>> {
+    let mut files = Vec::new();
+    for shard in cluster.shards().iter().map(|shard| config::shard_folder(folder, shard.id)) {
+        files.extend(folders::entries(&shard).with_context(|| format!("cannot read {shard:?}"))?);
+    }
+    let roles = files.iter().filter_map(|file| match file.path() {
         path if path.ends_with("log") => Some(Role::Keeper),
         path => acceptor::is_own_file(&path).then_some(Role::Acceptor),
-    })
+    });
+    Ok(roles.collect())
 }

@@ -58,7 +58,7 @@ pub fn holders(cluster: &Cluster) -> impl Iterator<Item = &str> {
 /// Makes a first authority, and certificates that last as long as it for every node and client.
 pub fn create(cluster: &Cluster) -> Result<()> {
     let authority_path = certificate_path(cluster, AUTHORITY);
-    if authority_path.exists() {
+    if folders::exists(&authority_path)? {
         return Err(Error::file(&authority_path, "the cluster already has an authority"));
     }
     let authority = Authority::generate(cluster)?;

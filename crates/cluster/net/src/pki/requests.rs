@@ -19,7 +19,8 @@ use crate::{Error, Result};
 /// an answer already on its way is not wasted.
 pub fn request(cluster: &Cluster, holder: &str) -> Result<PathBuf> {
     let [request_path, key_path] = paths(cluster, holder);
-    let waiting = fs::read_to_string(&key_path).ok();
+    let waiting = folders::if_present(fs::read_to_string(&key_path));
+    let waiting = waiting.map_err(|error| Error::file(&key_path, error))?;
     let key = waiting.map_or_else(profile::new_key, |pem| Ok(KeyPair::from_pem(&pem)?))?;
     let request = profile::of(cluster, holder)?.serialize_request(&key)?;
     write_whole(&key_path, &key.serialize_pem(), 0o600)?;

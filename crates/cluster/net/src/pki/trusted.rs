@@ -41,7 +41,7 @@ pub fn retire_earlier_authorities(cluster: &Cluster) -> Result<()> {
 
 pub(super) fn add(cluster: &Cluster, certificate: CertificateDer<'static>) -> Result<()> {
     let path = certificate_path(cluster, AUTHORITY);
-    let mut trusted = if path.exists() { read_certificates(&path)? } else { Vec::new() };
+    let mut trusted = if folders::exists(&path)? { read_certificates(&path)? } else { Vec::new() };
     trusted.retain(|earlier| *earlier != certificate);
     trusted.push(certificate);
     write(cluster, &trusted)

@@ -228,6 +228,16 @@ async fn a_directory_that_a_keeper_sent_outlives_a_restart_unless_it_is_damaged(
     assert_eq!(stored(), None);
 }
 
+/// Every call on a link to itself fails, `stat` too.
+#[tokio::test]
+async fn a_node_does_not_start_without_a_directory_that_may_be_there() {
+    let fixture = Fixture::new();
+    let path = fixture.cluster.data_dir("acceptor-1").join(net::DIRECTORY_FILE);
+    std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    assert!(Identity::load(&fixture.cluster, "acceptor-1").is_err());
+}
+
 fn of_life(fixture: &Fixture, life: u64) -> Directory {
     let mut first = Configuration::first(&fixture.cluster);
     first.life = life;

@@ -65,7 +65,7 @@ pub fn rotate(cluster: &Cluster, keeper: &str, source: &Source) -> Result<()> {
     for key in source.read()?.iter() {
         let keyring = folder.keyring_under(key);
         ensure!(
-            !keyring.exists() || !read_keyring(&keyring, key)?.is_empty(),
+            !folders::exists(&keyring)? || !read_keyring(&keyring, key)?.is_empty(),
             "{} is damaged. Nothing was changed. Restart {keeper}, which then refills its folder",
             keyring.display()
         );
@@ -102,7 +102,7 @@ impl<'a> Folder<'a> {
         // There are several only after a crash, or if one folder was copied over another.
         let (all, mut opened, mut keys) = (self.keyrings()?, Vec::new(), Keys::default());
         ensure!(
-            !all.is_empty() || !self.paths()?.iter().any(|it| store::Folder::is_encrypted(it)),
+            !all.is_empty() || !self.has_encrypted_store()?,
             "{shown} is encrypted, and its *.{EXTENSION} file is missing. Nothing was changed. Put \
              that back or, if it is lost for good, empty the folder: it is then refilled from the \
              other nodes"
@@ -144,7 +144,7 @@ impl<'a> Folder<'a> {
             (self
                 .paths()?
                 .into_iter()
-                .filter(|it| is_former(it) && it.is_file())
+                .filter(|it| is_former(it) && !it.is_dir())
                 .try_for_each(fs::remove_file))
             .and_then(|()| folders::sync(self.path))
             .with_context(|| format!("cannot write to {shown}"))?;
@@ -157,6 +157,18 @@ impl<'a> Folder<'a> {
             fs::read_dir(self.path)?.map(|it| Ok(it?.path())).collect()
         };
         list().with_context(|| format!("cannot read {}", self.path.display()))
+    }
+
+    fn has_encrypted_store(&self) -> Result<bool> {
+        for path in self.paths()? {
+            match store::Folder::is_encrypted(&path) {
+                Ok(false) => {}
+                // Such as `lost+found`. A store that the keeper may not read is reported when it is opened.
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}
+                found => return found.with_context(|| format!("cannot read {}", path.display())),
+            }
+        }
+        Ok(false)
     }
 
     fn keyrings(&self) -> Result<Vec<PathBuf>> {

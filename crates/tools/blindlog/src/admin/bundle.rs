@@ -51,7 +51,10 @@ pub fn check(cluster: &Cluster) -> Result<()> {
 /// Writes a bundle for everyone who has a certificate, and fails if one had to be left as it is.
 pub fn refresh(cluster: &Cluster) -> Result<()> {
     let mut stale = Vec::new();
-    for holder in pki::holders(cluster).filter(|it| pki::key_path(cluster, it).exists()) {
+    for holder in pki::holders(cluster) {
+        if !folders::exists(&pki::key_path(cluster, holder))? {
+            continue;
+        }
         match objection(cluster, holder)? {
             Some(objection) => {
                 stale.push(format!("the bundle of {holder} is out of date: {objection}"))
@@ -65,7 +68,7 @@ pub fn refresh(cluster: &Cluster) -> Result<()> {
 
 /// A node that starts from its bundle must find the keepers where they are now.
 pub fn refresh_existing(cluster: &Cluster) -> Result<()> {
-    if path(cluster, "").exists() { refresh(cluster) } else { Ok(()) }
+    if folders::exists(&path(cluster, ""))? { refresh(cluster) } else { Ok(()) }
 }
 
 /// An old folder may be given the present site key in place of the one that its file names. A
@@ -80,7 +83,7 @@ fn keep_named_site_key(cluster: &Cluster, holder: &str) -> Result<()> {
     let check_of = |path: &Path| files.paths().find(|it| it.1 == path).map(|it| it.0);
     if check_of(&in_bundle) == Some(named)
         && check_of(&first).is_some_and(|it| it != named)
-        && !kept.exists()
+        && !folders::exists(&kept)?
     {
         fs::rename(&in_bundle, kept).with_context(|| in_bundle.display().to_string())?;
     }
@@ -99,7 +102,7 @@ fn write(cluster: &Cluster, holder: &str) -> Result<()> {
             fs::remove_file(file)?;
         }
     }
-    if role.is_none() && !administers && folder.join("cluster.toml").exists() {
+    if role.is_none() && !administers && folders::exists(&folder.join("cluster.toml"))? {
         fs::remove_file(folder.join("cluster.toml"))?;
     }
     if !fits_role {
@@ -128,7 +131,7 @@ fn copies(cluster: &Cluster, holder: &str) -> Vec<(PathBuf, PathBuf)> {
     let mut files = Vec::from_iter(pki::files_of(cluster, holder).into_iter().zip(names));
     if role == Some(Role::Keeper) {
         let keys = keepers_keys(cluster).into_iter().chain([disk_key::salvage_path(cluster)]);
-        let keys = keys.filter(|path| path.exists());
+        let keys = keys.filter(|path| folders::exists(path).unwrap_or(true));
         files.extend(keys.map(|path| (path.clone(), path)));
     }
     files.into_iter().map(|(from, name)| (from, inside(cluster, holder, &name))).collect()
@@ -180,11 +183,7 @@ fn objection(cluster: &Cluster, holder: &str) -> Result<Option<String>> {
 }
 
 fn keys_and_certificates(folder: &Path) -> Result<Vec<PathBuf>> {
-    if !folder.exists() {
-        return Ok(Vec::new());
-    }
-    let paths = fs::read_dir(folder)?.map(|file| file.map(|it| it.path()));
-    let mut paths = paths.collect::<Result<Vec<_>, _>>()?;
+    let mut paths = Vec::from_iter(folders::entries(folder)?.iter().map(|it| it.path()));
     paths.retain(|it| it.is_file() && it.extension().is_some_and(|it| it == "key" || it == "pem"));
     Ok(paths)
 }

@@ -3,7 +3,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use membership::Configuration;
 use net::pki;
 use paxos::ClusterId;
@@ -48,7 +48,7 @@ pub fn run(args: Args) -> Result<()> {
     Configuration::check_size_of_first(&file.parse()?)?;
     let dir = args.dir.display();
     ensure!(
-        args.dir.read_dir().map_or(true, |mut files| files.next().is_none()),
+        folders::entries(&args.dir).with_context(|| format!("cannot read {dir}"))?.is_empty(),
         "{dir} is not empty, and may hold another cluster's keys; choose another --dir"
     );
     bundle::create_private_folder(&args.dir)?;

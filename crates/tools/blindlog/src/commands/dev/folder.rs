@@ -36,7 +36,8 @@ impl Folder {
         }
 
         let path = dir.join("cluster.toml");
-        let cluster = if path.exists() { resume(args, path)? } else { create(args, path)? };
+        let cluster =
+            if folders::exists(&path)? { resume(args, path)? } else { create(args, path)? };
         if !pki::certificate_path(&cluster, pki::AUTHORITY).exists() {
             pki::create(&cluster)?;
         }

@@ -28,8 +28,9 @@ const retries = retry(
   { backoff: new ExponentialBackoff({ initialDelay: 50, maxDelay: 2000 }) },
 );
 
-function optionsOfTry({ isStream }) {
-  if (isStream) return {};
+// It goes after the call's own interceptors, which would replace a default one.
+function withId(call) {
+  if (call.methodDefinition.responseStream) return call;
   const { id } = current.getStore();
   const start = (metadata, listener, next) => {
     metadata.set("blindlog-request-id", id);
@@ -39,7 +40,8 @@ function optionsOfTry({ isStream }) {
     next(metadata, listener);
   };
   const addId = (options, nextCall) => new InterceptingCall(nextCall(options), { start });
-  return { deadline: Date.now() + TRY_MS, interceptors: [addId] };
+  const interceptors = [...(call.callOptions.interceptors ?? []), addId];
+  return { ...call, callOptions: { ...call.callOptions, interceptors } };
 }
 
 // Reads the variables that etcdctl does.
@@ -49,13 +51,14 @@ export function connect() {
     hosts: process.env.ETCDCTL_ENDPOINTS.split(","),
     credentials: { rootCertificate: file("CACERT"), privateKey: file("KEY"), certChain: file("CERT") },
     grpcOptions: {
+      callInvocationTransformer: withId,
       // With a limit, a write whose answer is larger would be applied and yet fail.
       "grpc.max_receive_message_length": -1,
       // Only pings tell a watch that its keeper has frozen.
       "grpc.keepalive_time_ms": 10_000,
       "grpc.keepalive_timeout_ms": 5_000,
     },
-    defaultCallOptions: optionsOfTry,
+    defaultCallOptions: ({ isStream }) => (isStream ? {} : { deadline: Date.now() + TRY_MS }),
     faultHandling: {
       global: {
         execute: (call) => current.run({ id: uuid7(), end: Date.now() + PATIENCE_MS }, () => retries.execute(call)),

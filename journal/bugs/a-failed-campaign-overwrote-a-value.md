@@ -4,8 +4,10 @@
 
 **How it showed.** A client gave up at a keeper that was cut off, won at another with the same lease, and proclaimed. When the cut healed, its value went back to the first one.
 
-**Cause.** The keeper repeats an entry that timed out, to learn its outcome, and that was a plain put.
+**Cause.** The entry was a plain put, which could arrive at any later time. The keeper also repeated it, to learn its outcome.
 
-**Fix.** As for [two failed Locks](two-failed-locks.md): the first entry changes no key that exists. A call that found the key there, and is cut off during its second entry, can still do this.
+**Fix.** An entry changes no key that was put after its call last looked, and the first changes none at all. Once the call is given up, the keeper asks for the outcome with an entry that cannot succeed.
 
-**Test.** `TestTwoLocksOfOneLeaseThatAreGivenUpHoldNothing` covers that guard. No test has the cut.
+**Test.** `TestACampaignThatWasGivenUpOverwritesNoProclamation` cuts the keeper off during each of the two commits.
+
+**Cost.** A call that finds its key there takes one more commit each time that another put comes between.

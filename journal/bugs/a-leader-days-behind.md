@@ -4,10 +4,10 @@
 
 **How it showed.** With its clock two days behind, it kept the lead and took no such write.
 
-**Cause.** An id from over a day ahead was refused, however much room was free.
+**Cause.** The leader's clock alone said which ids were from ahead, and one from over a day ahead was refused however much room was free.
 
-**Fix.** One from up to half a year ahead is taken, in a part of the room that shrinks with the time for which it would hold it.
+**Fix.** One from up to half a year ahead is taken, in a part of the room that shrinks with the time for which it would hold it. And the keepers tell each other the time every two seconds (`etcd-api/clocks.rs`), so the middle clock judges. Safety rests on no clock, as before.
 
-**Test.** `a_leader_whose_clock_is_days_behind_takes_new_ids`.
+**Tests.** `a_leader_whose_clock_is_days_behind_takes_new_ids`, `a_leader_whose_clock_is_years_behind_takes_new_ids` and `TestALeaderWhoseClockIsFarBehindTakesUUIDv7s`.
 
-**Still open.** No leader gives way for its clock. One that is over half a year behind refuses them, and so does one that has used up that room. `a_leader_whose_clock_is_years_behind_takes_new_ids` is expected to fail.
+**Cost.** A small message from each keeper to each member of each shard, every two seconds. The middle clock counts only from `upgrade` on.

@@ -12,4 +12,7 @@
 
 **Cost.** None.
 
-**Still open.** If a client keeps its cancelled watch open, which Go's does not, the proxy joins a later watch of that range to the cancelled one, which then gets nothing (`TestALaterWatchBehindTheProxyGetsEventsAfterAHugeRevision`). Only a watch that is never cancelled would avoid that, and so pages that end within a revision. Leaving `prev_kv` out would mislead clients that need it.
+## A later watch got nothing
+
+If a client kept its cancelled watch open, which Go's does not, the proxy joined a later watch of that range to the cancelled one. It joins none to a watch whose last header is ahead. So to [the proxy](shards-behind-grpc-proxy.md), a cancellation that etcd would not have made has the highest revision in its header.
+etcd's own cancellations as compacted have no real revision there either. `TestALaterWatchBehindTheProxyGetsEventsAfterAHugeRevision` tests it. Leaving `prev_kv` out instead would mislead clients that need it.

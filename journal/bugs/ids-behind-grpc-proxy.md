@@ -12,4 +12,4 @@
 
 **Cost.** Some 60 bytes for each call of the examples.
 
-**What is left.** A program that sends only the plain field still loses it there. No keeper can mend that: the call looks just like one without an id. `TestAPutWithOnlyThePlainIDIsAppliedOnceBehindTheProxy` shows it, and is expected to fail.
+**What is left.** A program that sends only the plain field still loses it there. No keeper can mend that, even one that [knows the proxy](shards-behind-grpc-proxy.md). A put that is tried twice under one id, and two equal puts without any, reach it as the same bytes, and the second of those must be applied. Refusing every write without a `token` there would shut out every stock client. `TestAPutWithOnlyThePlainIDIsAppliedOnceBehindTheProxy` shows it, and is expected to fail.

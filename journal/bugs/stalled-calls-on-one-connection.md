@@ -29,10 +29,15 @@
 **Cost.** A keeper's and a name's bounds are the same, but full pages have a sixth less. A connection may hold small pages on top of its 64 MiB. Keepers ask each other for one more size of page.
 A small page that proves too small was begun in vain.
 
-## What is still open
+## A large event still waited
 
-A watch that is down to small pages gets 32 KiB for each confirmation of its rights. A revision of over 96 KiB may not fit, and then waits for the resets. `TestDozensOfStalledWatchersDelayNoLargeEvent`
-shows that, and is expected to fail. By arithmetic, stalled calls can also use up a name's small pages: that takes 256 with many busy watches each, or 512 to 2,000 with one.
+**How it showed.** Beside a hundred stalled calls, a revision of over 96 KiB fitted no small page, and waited 20 s for the resets.
 
-Cutting each page to its call's window would not help, since a revision is sent whole. What remains is to drop the unsent part of a response and make it again, byte for byte, from history that may have gone.
-That was not tried: a mistake there would send a wrong event. An earlier reset would hit clients on slow links (CL1).
+**Fix.** A call that has taken nothing for half a second gives up its pages, if their room is wanted (`watch/parcel.rs`). It keeps a hash of each, and reads the page again when its client takes more. If the bytes then differ,
+because history has gone, the call is reset. So no mistake here can send a wrong event.
+
+**Tests.** `TestDozensOfStalledWatchersDelayNoLargeEvent` and `TestStalledCallsThatGaveUpTheirPagesGetNoWrongEvent`.
+
+**Cost.** While room is short, a slow client's page may be read several times. A page of over 4 MiB is never given up, and its call is reset after 20 s, as before.
+
+**Not chosen.** Cutting each page to its call's window would not help, since a revision is sent whole. An earlier reset would hit clients on slow links (CL1).

@@ -10,4 +10,4 @@
 
 **Test.** `stray_ids_of_long_ago_do_not_close_the_gap_that_clocks_have_jumped_over`.
 
-**What is left.** Three gaps cannot cover clocks that jump ahead several times in a row.
+**What is left.** One wrong keeper is now [outvoted](a-leader-days-behind.md). If most keepers and a client jump ahead four times, for over 11 minutes each, three gaps cannot cover that. Any bounded number of gaps has such a case, since nothing says which of them holds the true time. `clocks_that_all_jump_ahead_again_and_again_shut_nobody_out_once_they_are_right` shows it, and is expected to fail.

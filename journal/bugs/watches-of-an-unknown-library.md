@@ -6,8 +6,10 @@
 
 **Cause.** An unknown agent got etcd's own answers.
 
-**Fix.** Only Go's, tonic's and a call without any agent get those. For all others `created` is one below the start, ids differ between calls, and a refusal is both sent, which Node needs, and made the call's error, which Python needs.
+**Fix.** Only tonic, the JSON gateway and etcd's client for Go, which sends `client-api-version`, get those. For all others `created` is one below the start, ids differ between calls, and a refusal is both sent, which Node needs, and made the call's error, which Python needs.
 
-**Test.** `TestAWatchOfAnUnknownLibraryIsAnsweredCautiously`.
+A call with no agent or plain grpc-go's may be a proxy's, or a program's that [expects the present revision](created-below-a-write.md). It gets that if the watch has no backlog, which suits both. [`etcd grpc-proxy`](shards-behind-grpc-proxy.md) gets one below the start.
 
-**Cost.** One refused watch ends the others of such a call. A proxy that removes the agent altogether, or is written with grpc-go, still hides the library.
+**Tests.** `TestAWatchOfAnUnknownLibraryIsAnsweredCautiously` and `TestCreatedIsBelowTheBacklogOfAWatchThatMayHaveComeThroughAProxy`.
+
+**Cost.** One refused watch ends the others of such a call. Looking for a backlog takes a small page.

@@ -7,9 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -19,11 +19,15 @@ import (
 )
 
 func throughProxy(t *testing.T, c *cluster.Cluster) *clientv3.Client {
+	var endpoints []string
+	for _, keeper := range c.Keepers() {
+		endpoints = append(endpoints, "https://"+keeper.Client)
+	}
 	port, _, release, err := cluster.ReservePorts()
 	must(t, err)
 	t.Cleanup(release)
 	address := fmt.Sprint("127.0.0.1:", port)
-	proxy := exec.Command("etcd", "grpc-proxy", "start", "--endpoints=https://"+c.Keepers()[0].Client, "--listen-addr="+address,
+	proxy := exec.Command("etcd", "grpc-proxy", "start", "--endpoints="+strings.Join(endpoints, ","), "--listen-addr="+address,
 		"--advertise-client-url="+address, "--cacert="+c.PKI("ca.pem"), "--cert="+c.PKI("client.pem"), "--key="+c.PKI("client-key.pem"))
 	proxy.Dir, proxy.SysProcAttr = t.TempDir(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	must(t, proxy.Start())
@@ -78,16 +82,27 @@ func TestAnIDAndAShardPassTheProxyInTheToken(t *testing.T) {
 	}
 }
 
-// What is open of TB2: the proxy passes on no refusal of a watch.
+// TB2: the proxy passes on no refusal of a watch.
 func TestAWatchOfOneShardBehindTheProxyIsAnswered(t *testing.T) {
 	t.Parallel()
 	c := cluster.ForTest(t, cluster.Options{AsInit: true, Shards: 2})
 	proxied := throughProxy(t, c)
 	do(t, proxied, clientv3.OpPut(patientInShard1(t, proxied), ""))
-	ctx, cancel := context.WithTimeout(withField(t.Context(), "blindlog-shard", "1"), 5*time.Second)
-	defer cancel()
-	if <-proxied.Watch(ctx, "patient/", clientv3.WithPrefix(), clientv3.WithRev(1)); ctx.Err() != nil {
-		t.Error("the watch got neither an event nor an error")
+	// Keepers know the proxy by this watch.
+	for ctx, trail := bounded(t), ""; !strings.Contains(trail, `"Watch"`); must(t, ctx.Err()) {
+		trail, _ = c.Command("audit", "--prefix=__lostleader")
+	}
+	// Its calls go to each keeper in turn.
+	for try := range 6 {
+		ctx, cancel := context.WithCancel(withField(bounded(t), "blindlog-shard", "1"))
+		if told := <-proxied.Watch(ctx, "patient/", clientv3.WithRange(fmt.Sprint("patient0", try))); told.Err() == nil || ctx.Err() != nil {
+			t.Error("the watch got no error")
+		}
+		cancel()
+	}
+	// Go's client is still told why, though it has the proxy's certificate.
+	if told := <-connect(t, c, c.Keepers()...).Watch(bounded(t), "patient/", clientv3.WithPrefix()); !strings.Contains(fmt.Sprint(told.Err()), "spans shards") {
+		t.Error("without the proxy, the watch got", told.Err())
 	}
 }
 
@@ -113,4 +128,23 @@ func TestAPutWithOnlyThePlainIDIsAppliedOnceBehindTheProxy(t *testing.T) {
 	if times := timesApplied(throughProxy(t, c), "proxied"); times != 1 {
 		t.Errorf("behind the proxy, a put with an id was applied %d times", times)
 	}
+}
+
+// TH1: the proxy keeps each range's answer for later serializable ones, whatever their shards.
+func TestAListOfOneShardDoesNotGetIntoTheProxysCache(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{AsInit: true, Shards: 2})
+	proxied := throughProxy(t, c)
+	key, list := patientInShard1(t, proxied), clientv3.OpGet("patient/", clientv3.WithPrefix())
+	do(t, proxied, clientv3.OpPut(key, ""))
+	for _, read := range []clientv3.Op{list, clientv3.OpTxn(nil, []clientv3.Op{list}, nil), clientv3.OpGet(key)} {
+		if _, err := proxied.Do(withField(bounded(t), "blindlog-shard", "0"), read); !strings.Contains(fmt.Sprint(err), "through a proxy") {
+			t.Error("a read of shard 0 got", err)
+		}
+	}
+	if all := do(t, proxied, clientv3.OpGet("patient/", clientv3.WithPrefix(), clientv3.WithSerializable())).Get(); all.Count != 1 {
+		t.Errorf("a list of all shards has %d records", all.Count)
+	}
+	_, err := proxied.Get(withField(bounded(t), "blindlog-shard", "1"), key)
+	must(t, err)
 }

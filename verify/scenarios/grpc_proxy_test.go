@@ -32,7 +32,7 @@ func throughGRPCProxy(t *testing.T, c *cluster.Cluster, endpoint string) *client
 	return client
 }
 
-// TB11: the proxy joins later clients to a watch that was cancelled because a revision was too large.
+// TB11: the proxy would join later clients to a watch that was cancelled because a revision was too large.
 func TestALaterWatchBehindTheProxyGetsEventsAfterAHugeRevision(t *testing.T) {
 	t.Parallel()
 	c := cluster.ForTest(t, cluster.Options{SpareKeeper: true})
@@ -69,5 +69,38 @@ func TestALaterWatchBehindTheProxyGetsEventsAfterAHugeRevision(t *testing.T) {
 	case <-later:
 	case <-time.After(5 * time.Second):
 		t.Fatal("the later watch is told nothing")
+	}
+}
+
+// K113: jetcd and Node's etcd3 resume by the header of `created`, behind any proxy too.
+func TestCreatedIsBelowTheBacklogOfAWatchThatMayHaveComeThroughAProxy(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	client := connect(t, c, c.Keepers()[0])
+	proxied := throughGRPCProxy(t, c, client.Endpoints()[0])
+	first, err := client.Put(patiently(t), "k", "")
+	must(t, err)
+	last, err := client.Put(patiently(t), "other", "")
+	must(t, err)
+	identity, err := c.TLS("client")
+	must(t, err)
+	// It has grpc-go's agent and nothing else, as a proxy that is written with that does.
+	bare := callAs(t, "", identity, c.Keepers()[0])
+	for _, watch := range []struct {
+		key     string
+		created int64
+	}{{"quiet", last.Header.Revision}, {"k", first.Header.Revision - 1}} {
+		created, err := createWatch(bare, &pb.WatchCreateRequest{Key: []byte(watch.key), StartRevision: first.Header.Revision})
+		if must(t, err); created.Header.Revision != watch.created {
+			t.Errorf("a watch of %s was created at %d, not %d", watch.key, created.Header.Revision, watch.created)
+		}
+	}
+	// Keepers know the proxy by this watch.
+	for ctx, trail := patiently(t), ""; !strings.Contains(trail, `"Watch"`); must(t, ctx.Err()) {
+		trail, _ = c.Command("audit", "--prefix=__lostleader")
+	}
+	told := <-proxied.Watch(patiently(t), "k", clientv3.WithRev(first.Header.Revision), clientv3.WithCreatedNotify())
+	if !told.Created || told.Header.Revision >= first.Header.Revision {
+		t.Errorf("behind etcd's proxy, a watch from %d was told %v", first.Header.Revision, told)
 	}
 }

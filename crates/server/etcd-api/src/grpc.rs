@@ -211,7 +211,7 @@ impl Outgoing {
         mut response: Bytes,
         may_stall: impl Fn() -> bool,
     ) -> Option<()> {
-        self.queue(front(header, &mut response), Bytes::new())?;
+        self.open_message(header, &mut response)?;
         self.pace(response, may_stall).await
     }
 
@@ -248,29 +248,48 @@ impl Outgoing {
         self.stream.send_data(self.tables.piece(front, back), false).ok()
     }
 
+    /// Sends the front of a message, and leaves in `response` what must follow.
+    pub fn open_message(&mut self, header: &ResponseHeader, response: &mut Bytes) -> Option<()> {
+        self.queue(front(header, response), Bytes::new())
+    }
+
+    pub fn send_part(&mut self, part: Bytes) -> Option<()> {
+        self.queue(Bytes::new(), part)
+    }
+
     pub async fn pace(&mut self, mut rest: Bytes, may_stall: impl Fn() -> bool) -> Option<()> {
         while !rest.is_empty() {
-            let stream = &mut self.stream;
-            stream.reserve_capacity(rest.len().min(UNPACED_BYTES_MAX));
-            let room = match stream.capacity() {
-                0 => {
-                    let room = poll_fn(|context| stream.poll_capacity(context));
-                    match timeout(STALL_TIMEOUT, room).await {
-                        Ok(Some(Ok(room))) => room,
-                        Err(_) if may_stall() => continue,
-                        // This does nothing to a stream that the client has reset.
-                        _ => {
-                            stream.send_reset(Reason::INTERNAL_ERROR);
-                            self.tables.add_leftover();
-                            return None;
-                        }
-                    }
-                }
-                room => room,
-            };
-            self.queue(Bytes::new(), rest.split_to(room.min(rest.len())))?;
+            let room = self.await_capacity(rest.len(), &may_stall).await?;
+            self.send_part(rest.split_to(room.min(rest.len())))?;
         }
         Some(())
+    }
+
+    /// How much the client takes now. `None` if the call is over.
+    pub async fn await_capacity(
+        &mut self,
+        wanted: usize,
+        may_stall: impl Fn() -> bool,
+    ) -> Option<usize> {
+        self.stream.reserve_capacity(wanted.min(UNPACED_BYTES_MAX));
+        while self.stream.capacity() == 0 {
+            let room = poll_fn(|context| self.stream.poll_capacity(context));
+            match timeout(STALL_TIMEOUT, room).await {
+                Ok(Some(Ok(_))) => {}
+                Err(_) if may_stall() => {}
+                _ => {
+                    self.reset();
+                    return None;
+                }
+            }
+        }
+        Some(self.stream.capacity())
+    }
+
+    /// This does nothing to a stream that the client has reset.
+    pub fn reset(&mut self) {
+        self.stream.send_reset(Reason::INTERNAL_ERROR);
+        self.tables.add_leftover();
     }
 }
 

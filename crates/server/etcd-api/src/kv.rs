@@ -15,12 +15,12 @@ use tonic::Status;
 
 use crate::answer::{Answer, LONG_READ, Outcome, ReadGuard, SHORT_READ, SMALL_READ};
 use crate::answer::{is_cold, is_over_budget, sorted_out};
-use crate::metadata::Terms;
+use crate::metadata::{NamedShard, Terms};
 use crate::pool::Grant;
 use crate::quota::ConnectionQuota;
 use crate::readers::off_thread;
 use crate::rights::{Need, Permit};
-use crate::{Api, errors};
+use crate::{Api, errors, token};
 
 /// How often a write is sent again to get further over deleted rows. That passes 64 million.
 const SURVEYS_MAX: usize = 256;
@@ -42,6 +42,11 @@ impl Api {
         request.validate(|| self.txn_limits()).map_err(errors::rejected)?;
         let named = terms.shard.in_cluster(&self.cluster)?;
         let (shard, request) = match (request, named) {
+            (request, Some(shard))
+                if matches!(terms.shard, NamedShard::InToken(_)) && token::is_cached(&request) =>
+            {
+                (Ok(shard), self.as_if_unnamed(shard, request)?)
+            }
             // To a shard, that means: pass over the keys that are in others.
             (Request::Range(range), Some(shard)) => {
                 (Ok(shard), Request::Range(RangeRequest { serializable: true, ..range }))

@@ -12,6 +12,7 @@ mod arrivals;
 mod audit;
 mod backlog;
 mod calls;
+mod clocks;
 mod closing;
 mod cluster;
 mod connection;
@@ -60,6 +61,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use arrivals::Arrivals;
+pub use clocks::Clocks;
 use quota::KeeperQuota;
 use readers::Readers;
 use rights::Gate;
@@ -88,6 +90,9 @@ struct Api {
     /// A thread for requests that take long even to decode and check.
     large_calls: Place,
     tails: watch::Tails,
+    proxies: watch::Proxies,
+    clocks: Arc<Clocks>,
+    upgrade: leases::Upgrade,
     flushes: audit::Flushes,
     closing: closing::Closing,
     /// Whether the room for connections is running short.
@@ -100,6 +105,7 @@ struct Api {
 pub async fn serve(
     host: keeper_server::Host,
     shard_map: ShardMap,
+    clocks: Arc<Clocks>,
     stop: impl Future<Output = Instant>,
 ) -> anyhow::Result<()> {
     let gate = Gate::new(host.clone());
@@ -111,7 +117,10 @@ pub async fn serve(
         cluster,
         shard_map,
         host,
+        clocks,
         branches: Branches::default(),
+        proxies: watch::Proxies::default(),
+        upgrade: leases::Upgrade::default(),
         gate,
         readers: Readers::default(),
         large_calls: Reactors::start("large-calls", 1, || ())?.next_place(),
@@ -129,7 +138,8 @@ pub async fn serve(
     let reactors = Reactors::start("clients", threads, gather)?;
     api.clone().answer_other_keepers(reactors.clone());
     let shards = api.cluster.shards().iter();
-    let _settling = JoinSet::from_iter(shards.map(|it| api.clone().settle_leases(it.id)));
+    let mut chores = JoinSet::from_iter(shards.map(|it| api.clone().settle_leases(it.id)));
+    chores.spawn(api.clone().tell_the_time());
     let mut port = Arrivals::open(api.clone()).await?;
     let scribe = audit::Scribe::start(api.host.clone(), api.flushes.clone());
     let mut connections = JoinSet::new();

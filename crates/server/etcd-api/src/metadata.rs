@@ -13,7 +13,7 @@ use crate::watch::Library;
 use crate::{errors, grpc};
 
 const REQUEST_ID: &str = "blindlog-request-id";
-const SHARD: &str = "blindlog-shard";
+pub const SHARD: &str = "blindlog-shard";
 
 pub struct Metadata {
     pub shard: NamedShard,
@@ -38,6 +38,8 @@ pub struct Terms<'a> {
 pub enum NamedShard {
     None,
     Number(u16),
+    /// Only in the [token](crate::token), so the call has come through a proxy.
+    InToken(u16),
     Unreadable,
 }
 
@@ -46,13 +48,17 @@ impl NamedShard {
         let mut all = headers.get_all(SHARD).iter();
         let Some(first) = all.next() else { return Self::None };
         let number = first.to_str().ok().and_then(|it| it.parse().ok());
-        number.filter(|_| all.all(|it| it == first)).map_or(Self::Unreadable, Self::Number)
+        let is_unpacked = headers.contains_key(crate::token::SHARD_IS_UNPACKED);
+        let named = if is_unpacked { Self::InToken } else { Self::Number };
+        number.filter(|_| all.all(|it| it == first)).map_or(Self::Unreadable, named)
     }
 
     pub fn in_cluster(self, cluster: &config::Cluster) -> Result<Option<ShardId>, Status> {
         match (self, cluster.shards().len() - 1) {
             (Self::None, _) => Ok(None),
-            (Self::Number(it), last) if usize::from(it) <= last => Ok(Some(ShardId(it))),
+            (Self::Number(it) | Self::InToken(it), last) if usize::from(it) <= last => {
+                Ok(Some(ShardId(it)))
+            }
             (_, last) => Err(Status::invalid_argument(format!(
                 "blindlog: a call may have one {SHARD}, a number from 0 to {last}"
             ))),

@@ -1,13 +1,17 @@
 //! Reads and watches of a shard that this keeper does not hold: both ends of the one extra hop.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::join_all;
 use paxos::ShardId;
 use reactors::Reactors;
 use records::{Budget, Rejection, Request};
 use serde::{Deserialize, Serialize};
 use store::ClientId;
+use tokio::time::timeout;
 use tonic::Status;
 
 use crate::answer::{Answer, CHUNK, Outcome, REMOTE_PART, ReadGuard, SMALL_READ};
@@ -20,6 +24,8 @@ use crate::{Api, errors};
 
 /// Decoding a question of this size can take a few milliseconds.
 const SHORT_QUESTION_BYTES_MAX: usize = 64 << 10;
+/// How often keepers repeat what they [tell](Api::tell_all) each other.
+pub const TELLING_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Serialize, Deserialize)]
 pub enum Question {
@@ -33,6 +39,14 @@ pub enum Question {
         ask: Ask,
         #[serde(skip)]
         watch: Bytes,
+    },
+    /// This and the next are only [told](Api::tell_all).
+    Time {
+        keeper: String,
+        since_1970: Duration,
+    },
+    Proxy {
+        key: u64,
     },
 }
 
@@ -136,6 +150,13 @@ impl Api {
         async move { host.ask_all(shard, question).await }
     }
 
+    /// Tells the keepers of every shard, unless one of 0.2.0 may be among them.
+    pub fn tell_all<Q: Fn() -> Question>(&self, news: Q) -> impl Future<Output = ()> + use<Q> {
+        let shards = if self.is_upgraded() { self.cluster.shards() } else { &[] };
+        let told = shards.iter().map(|it| self.ask_all(it.id, ClientId::default(), news()));
+        timeout(TELLING_INTERVAL, join_all(told)).map(drop)
+    }
+
     async fn answer_remotely(
         &self,
         keeper: keeper_server::Handle,
@@ -148,6 +169,14 @@ impl Api {
             Question::Read { size, request } => (size, request),
             Question::Watch { shard, ask, watch } => {
                 return Source { api: self, shard, client }.answer(keeper, ask, watch).await;
+            }
+            Question::Proxy { key } => {
+                self.proxies.note(key);
+                return Ok(Ok(Bytes::new()));
+            }
+            Question::Time { keeper, since_1970 } => {
+                self.clocks.note(keeper, since_1970);
+                return Ok(Ok(Bytes::new()));
             }
         };
         let mut fetches = Default::default();
@@ -210,8 +239,10 @@ fn encode(message: impl wire::Message) -> Bytes {
 
 impl wire::Message for Asked {
     fn visit_bulk(&mut self, visit: &mut dyn FnMut(&mut Bytes)) {
-        let (Question::Read { request, .. } | Question::Watch { watch: request, .. }) = &mut self.1;
-        visit(request);
+        if let Question::Read { request, .. } | Question::Watch { watch: request, .. } = &mut self.1
+        {
+            visit(request);
+        }
     }
 }
 

@@ -1,9 +1,19 @@
 //! `etcd grpc-proxy` forwards no metadata but `token`, which is for etcd's passwords. So ours may
 //! also come in there, as in a URL's query: `blindlog-request-id=...&blindlog-shard=1`.
 
+use etcd_proto::RequestOp;
+use etcd_proto::request_op::Request::RequestRange;
 use http::{HeaderName, HeaderValue, Request};
+use paxos::ShardId;
+use tonic::Status;
 
-const NAMES: [&str; 3] = ["blindlog-request-id", "blindlog-shard", "blindlog-user"];
+use crate::Api;
+use crate::metadata::SHARD;
+
+const NAMES: [&str; 3] = ["blindlog-request-id", SHARD, "blindlog-user"];
+
+/// Marks a call that has its shard only in its token.
+pub const SHARD_IS_UNPACKED: &str = "blindlog-shard-is-unpacked";
 
 /// Gives `call` the metadata that it has only in its token.
 pub fn unpack<Body>(call: &mut Request<Body>) {
@@ -12,11 +22,44 @@ pub fn unpack<Body>(call: &mut Request<Body>) {
     if call.uri().path() == "/etcdserverpb.Watch/Watch" {
         return;
     }
+    if !call.headers().contains_key(SHARD) {
+        call.headers_mut().insert(SHARD_IS_UNPACKED, HeaderValue::from_static("true"));
+    }
     for (name, value) in form_urlencoded::parse(token.as_bytes()) {
         if let Some(name) = NAMES.into_iter().find(|it| *it == name) {
             let value = HeaderValue::try_from(value.replace(char::is_control, "?"))
                 .expect("it has no control characters");
             call.headers_mut().entry(HeaderName::from_static(name)).or_insert(value);
         }
+    }
+}
+
+/// Whether the proxy keeps a range of its answer for all who ask the same later, whatever their tokens.
+pub fn is_cached(request: &records::Request) -> bool {
+    let is_range = |it: &RequestOp| matches!(it.request, Some(RequestRange(_)));
+    match request {
+        records::Request::Txn(txn) => txn.success.iter().chain(&txn.failure).any(is_range),
+        request => matches!(request, records::Request::Range(_)),
+    }
+}
+
+impl Api {
+    /// Refuses `request` unless it would go to `shard` anyway, and so get the same answer.
+    pub fn as_if_unnamed(
+        &self,
+        shard: ShardId,
+        mut request: records::Request,
+    ) -> Result<records::Request, Status> {
+        if self.shard_of(&request) != Ok(shard) {
+            return Err(Status::failed_precondition(
+                "blindlog: through a proxy, a read with blindlog-shard must keep to one partition of \
+                 that shard, since the proxy gives its answer to other clients; ask a keeper itself",
+            ));
+        }
+        // Or the shard would pass over the keys that are in others.
+        if let records::Request::Range(range) = &mut request {
+            range.serializable = false;
+        }
+        Ok(request)
     }
 }

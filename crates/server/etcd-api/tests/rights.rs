@@ -21,7 +21,12 @@ fn start() -> Rig {
         let (map, retention) = (ShardMap::load(&file).unwrap(), Retention::from(&file.tuning));
         let host = keeper_server::start(file, name, move |_| Records::new(retention));
         let host = runtime.block_on(host).unwrap();
-        runtime.spawn(etcd_api::serve(host.clone(), map, std::future::pending()));
+        runtime.spawn(etcd_api::serve(
+            host.clone(),
+            map,
+            Default::default(),
+            std::future::pending(),
+        ));
         host
     });
     let clients = "[[client]]\nname = 'ward'\nread = ['a']\nwrite = ['a']\n\

@@ -148,8 +148,18 @@ impl Records {
         Self { trail, ..self }
     }
 
-    pub fn with_id_limits(self, limits: IdLimits) -> Self {
-        Self { ids: Ids::new(limits), ..self }
+    pub fn with_id_limits(mut self, limits: IdLimits) -> Self {
+        self.ids.limits = limits;
+        self
+    }
+
+    /// Request ids go by what `clock` makes of the leader's time since 1970.
+    pub fn with_id_clock(
+        mut self,
+        clock: impl Fn(Duration) -> Duration + Send + Sync + 'static,
+    ) -> Self {
+        self.ids.clock = Box::new(clock);
+        self
     }
 
     fn execute_now(&self, command: Bytes, tx: &mut Transaction) -> Result<Bytes, store::Error> {
@@ -258,6 +268,7 @@ impl Records {
         let mut writing = Writing::begin(tx, response_bytes, history_age)?;
         request.check_deletion(writing.tx, &writing.counters)?;
         writing.sealed_from = sealed_from;
+        writing.is_upgraded = &*self.is_upgraded;
         writing.put_keys = is_unmarked.as_ref().map(|_| Default::default());
         let reply = match &request {
             Request::Range(range) => rejection::accept_encoded(&writing.range(range)?),

@@ -38,6 +38,8 @@ pub struct Writing<'a> {
     /// The keys that were put, if anyone wants to know.
     pub put_keys: Option<HashSet<Bytes>>,
     pub sealed_from: SealedFrom,
+    /// See [`config::is_upgraded`]. Only puts ask.
+    pub is_upgraded: &'a dyn Fn() -> bool,
 }
 
 impl<'a> Writing<'a> {
@@ -60,6 +62,7 @@ impl<'a> Writing<'a> {
             date_seconds: None,
             put_keys: None,
             sealed_from: SealedFrom::default(),
+            is_upgraded: &|| true,
         })
     }
 
@@ -149,7 +152,8 @@ impl<'a> Writing<'a> {
         self.add_version(key, latest, None, Bytes::new().into())
     }
 
-    pub fn txn(&mut self, txn: &TxnRequest) -> Result<TxnResponse, Failure> {
+    /// As [`Self::txn`], without the claims on the keys of locks.
+    pub fn plain_txn(&mut self, txn: &TxnRequest) -> Result<TxnResponse, Failure> {
         let plan = self.reading().plan(txn)?;
         // These come first only so that, of several faults, we name the one that etcd would.
         plan.check(&mut |action| match action {
@@ -195,7 +199,7 @@ impl<'a> Writing<'a> {
         }
         erasure::check_put(self.tx, &put.key)?;
         if put.lease != 0 {
-            leases::check(self.tx, put.lease)?;
+            leases::check(self.tx, put.lease, self.is_upgraded)?;
         }
         if put.key.len() > KEY_BYTES_MAX { Err(Rejection::KeyTooLong.into()) } else { Ok(()) }
     }

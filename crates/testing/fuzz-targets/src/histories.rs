@@ -110,8 +110,14 @@ fn command(kind: u8, key: u8, number: u8) -> Bytes {
         _ => {
             let by = Actor::Administrator;
             match kind {
-                11 | 12 => Call::Grant { id, ttl: 2, owner: "ada".into(), takes_any_id: false }
-                    .encode(&mut command),
+                11 | 12 => Call::Grant {
+                    id,
+                    ttl: 2,
+                    owner: "ada".into(),
+                    takes_any_id: false,
+                    is_upgraded_everywhere: true,
+                }
+                .encode(&mut command),
                 13 => Call::Renew { ids: vec![id], by }.encode(&mut command),
                 14 => Call::Revoke { id, by, revoker: "ada".into() }.encode(&mut command),
                 _ => {

@@ -5,8 +5,12 @@
 //! and **takes** the lead or **leaves** under a second. So all tries agree on which it did: a late one
 //! neither enters again after the lead was taken, nor removes the key that another has returned.
 //!
-//! An even round enters only if the key is absent. Otherwise it is another call's with that lease, and
-//! the next round puts it again, unless this call has been given up by then.
+//! The try that takes the lead may be given up before it can say so. It then leaves under a third id.
+//! Any other try must take the lead under that id too before it answers, so only one of them succeeds.
+//!
+//! An entry may arrive long after its call was given up. So it changes no key that was put since the
+//! round before, and the first round changes none at all. `records/leases/claims.rs` decides whether a
+//! leaving deletes a key that other calls with that lease share.
 
 use std::future::pending;
 
@@ -30,6 +34,14 @@ const DEFAULT_TTL: i64 = 60;
 /// The step that grants it. Rounds count theirs from zero.
 const GRANTING: u64 = u64::MAX;
 
+/// A round's steps, each with an id of its own.
+#[derive(Clone, Copy)]
+enum Step {
+    Entering,
+    Settling,
+    Confirming,
+}
+
 /// With a revision at which it leads.
 type Won = Result<(LeaderKey, i64), Status>;
 
@@ -37,13 +49,20 @@ struct Candidacy {
     election: Election,
     request: CampaignRequest,
     caller: oneshot::Sender<Won>,
+    /// Tells this try from the others.
+    claimant: u64,
     round: u64,
+    /// The revision at which the last round found the key in its way, or else zero.
+    seen: i64,
+    /// Whether every leader keeps claims. One of 0.2.0 does not.
+    has_claims: bool,
 }
 
 /// A key in the queue.
 struct Place {
     record: KeyValue,
-    /// False while an earlier call with that lease may be holding the lead by it.
+    /// False while an earlier call with that lease may be holding the lead by it. That counts only
+    /// for a key without claims.
     is_ours: bool,
 }
 
@@ -52,7 +71,16 @@ pub async fn campaign(election: Election, request: CampaignRequest) -> Won {
     let room = election.connection.quota.call(request.value.len()).ok_or_else(errors::busy)?;
     let (caller, answer) = oneshot::channel();
     tokio::spawn(async move {
-        let (_room, mut candidacy) = (room, Candidacy { election, request, caller, round: 0 });
+        let (_room, has_claims) = (room, election.connection.api.is_upgraded());
+        let mut candidacy = Candidacy {
+            election,
+            request,
+            caller,
+            claimant: rand::random_range(1..u64::MAX),
+            round: 0,
+            seen: 0,
+            has_claims,
+        };
         let won = candidacy.run().await;
         _ = candidacy.caller.send(won);
     });
@@ -68,11 +96,13 @@ impl Candidacy {
         }
         while !self.caller.is_closed() {
             let mut place = match self.enter().await {
-                Ok(Some(place)) => place,
-                Ok(None) => {
-                    self.round += 1;
-                    continue;
-                }
+                Ok(found) => match found.record(1).cloned() {
+                    Some(record) => Place { is_ours: record.version == 1, record },
+                    None => {
+                        (self.round, self.seen) = (self.round + 1, found.revision);
+                        continue;
+                    }
+                },
                 Err(error) if error.code() == Code::AlreadyExists => {
                     self.pass_compacted_round(error).await?;
                     continue;
@@ -83,6 +113,7 @@ impl Candidacy {
                 Ok(found) => self.take(&place.record, found).await,
                 Err(error) => Err(error),
             };
+            let taken = if self.caller.is_closed() { Err(errors::not_begun()) } else { taken };
             match taken {
                 Ok(Some(Found { succeeded: true, revision, .. })) => {
                     let KeyValue { key, create_revision: rev, lease, .. } = place.record;
@@ -94,7 +125,7 @@ impl Candidacy {
                 Ok(Some(_)) => return Err(expired()),
                 Ok(None) => self.begin_again(),
                 Err(error) => {
-                    let has_left = !place.is_ours || self.leave(&place.record).await;
+                    let has_left = self.leave(&place).await;
                     return Err(if has_left { error } else { errors::unknown_outcome() });
                 }
             }
@@ -103,14 +134,13 @@ impl Candidacy {
     }
 
     fn begin_again(&mut self) {
-        self.round = (self.round + 1).next_multiple_of(2);
+        (self.round, self.seen) = (self.round + 1, 0);
     }
 
     /// The record of this round's entry is `gone` from the history. What became of it is still known.
     async fn pass_compacted_round(&mut self, gone: Status) -> Result<(), Status> {
         let lost = KeyValue { key: self.key(), create_revision: -1, ..Default::default() };
-        let unfound = Found { succeeded: false, revision: 0, responses: Vec::new() };
-        if let Some(taken) = self.take(&lost, unfound).await? {
+        if let Some(taken) = self.take(&lost, Found::default()).await? {
             return Err(if taken.succeeded { gone } else { expired() });
         }
         self.begin_again();
@@ -124,14 +154,23 @@ impl Candidacy {
     }
 
     /// A call without an id gets one here, so that it can learn what became of an entry that timed out.
-    async fn enter(&self) -> Result<Option<Place>, Status> {
+    /// Once the call is given up, it asks that with an entry which cannot succeed.
+    async fn enter(&self) -> Result<Found, Status> {
         let (election, key, lease) = (&self.election, self.key(), self.request.lease);
         let value = self.request.value.clone();
         let put = RequestPut(PutRequest { key: key.clone(), value, lease, ..Default::default() });
-        let if_absent = self.round.is_multiple_of(2).then(|| created_at(&key, 0));
-        let entry = txn(if_absent, [put, RequestRange(only(&key))]);
-        let id = election.id.unwrap_or_else(|| election.new_id()).of_step(2 * self.round);
-        let send = || election.transact(&entry, Some(id));
+        let entry = |below| {
+            let guard =
+                Compare { result: CompareResult::Less.into(), ..self.claim(put_at(&key, below)) };
+            txn(Some(guard), [put.clone(), RequestRange(only(&key))])
+        };
+        let (entry, void) = (entry(self.seen + 1), entry(0));
+        let id = election
+            .id
+            .unwrap_or_else(|| election.new_id())
+            .of_step(self.number_of(Step::Entering));
+        let send =
+            || election.transact(if self.caller.is_closed() { &void } else { &entry }, Some(id));
         let entering = async {
             match send().await {
                 Err(error) if errors::is_unknown_outcome(&error) => {
@@ -141,8 +180,7 @@ impl Candidacy {
                 sent => sent,
             }
         };
-        let found = election.audited(Action::Write, (&key, &[]), entering).await?;
-        Ok(found.record(1).cloned().map(|record| Place { is_ours: record.version == 1, record }))
+        election.audited(Action::Write, (&key, &[]), entering).await
     }
 
     /// Waits until no key is ahead, or its own is gone. It has `succeeded` in the first case.
@@ -177,37 +215,71 @@ impl Candidacy {
         Err(errors::not_begun())
     }
 
-    /// `None` if another try has left first. If another call with that lease has put the key since,
-    /// it is put again, so that the other's leaving does not remove it.
+    /// `None` if another try has left first. Without claims, a key that another call with that lease
+    /// has put since is put again, so that the other's leaving does not remove it.
     async fn take(&mut self, entered: &KeyValue, found: Found) -> Result<Option<Found>, Status> {
         let is_shared = found.record(0).is_some_and(|it| it.mod_revision != entered.mod_revision);
-        if self.election.id.is_none() && !is_shared {
+        if self.election.id.is_none() && (self.has_claims || !is_shared) {
             return Ok(Some(found));
         }
         let key = entered.key.clone();
         let put = PutRequest { key, ignore_value: true, ignore_lease: true, ..Default::default() };
-        let changed = Compare { result: CompareResult::NotEqual.into(), ..unchanged(entered) };
+        let changed = match self.has_claims {
+            true => never(&entered.key),
+            false => Compare {
+                result: CompareResult::NotEqual.into(),
+                ..put_at(&entered.key, entered.mod_revision)
+            },
+        };
         let again = RequestTxn(txn(Some(changed), [RequestPut(put)]));
-        let take = txn(Some(created_at(&entered.key, entered.create_revision)), [again]);
-        let id = self.settling_id();
-        let send = || self.election.transact(&take, id);
-        let settled = self.election.persist(send, self.caller.closed()).await?;
-        Ok((!has_left(&settled)).then_some(settled))
+        let take =
+            txn(Some(self.claim(created_at(&entered.key, entered.create_revision))), [again]);
+        let taken = self.settle(&take, Step::Settling).await?;
+        let is_anothers = self.election.id.is_some() && taken.claimant != self.claimant;
+        let is_left = has_left(&taken)
+            || taken.succeeded
+                && is_anothers
+                && has_left(&self.settle(&take, Step::Confirming).await?);
+        Ok((!is_left).then_some(taken))
+    }
+
+    async fn settle(&mut self, take: &TxnRequest, step: Step) -> Result<Found, Status> {
+        let id = self.id_of(step);
+        self.election.persist(|| self.election.transact(take, id), self.caller.closed()).await
     }
 
     /// False if another try has taken the lead, or this keeper stops first.
-    async fn leave(&self, entered: &KeyValue) -> bool {
-        let (election, key) = (&self.election, &entered.key);
-        let leave = TxnRequest {
+    async fn leave(&self, Place { record, is_ours }: &Place) -> bool {
+        let (election, key) = (&self.election, &record.key);
+        let mut leave = TxnRequest {
             failure: operations([RequestRange(RangeRequest { count_only: true, ..only(key) })]),
-            ..txn(Some(unchanged(entered)), [delete(key.clone())])
+            ..txn(Some(self.claim(put_at(key, record.mod_revision))), [delete(key.clone())])
         };
-        let leaving = election.persist(|| election.transact(&leave, self.settling_id()), pending());
+        leave.compare.extend((!is_ours).then(|| never(key)));
+        let leave = &leave;
+        let send =
+            |step| election.persist(move || election.transact(leave, self.id_of(step)), pending());
+        let leaving = async {
+            match send(Step::Settling).await? {
+                taken if !has_left(&taken) && taken.claimant == self.claimant => {
+                    send(Step::Confirming).await
+                }
+                settled => Ok(settled),
+            }
+        };
         election.audited(Action::Delete, (key, &[]), leaving).await.is_ok_and(|it| has_left(&it))
     }
 
-    fn settling_id(&self) -> Option<records::RequestId> {
-        self.election.id.map(|it| it.of_step(2 * self.round + 1))
+    fn claim(&self, guard: Compare) -> Compare {
+        Compare { claimant: self.claimant, ..guard }
+    }
+
+    fn number_of(&self, step: Step) -> u64 {
+        3 * self.round + step as u64
+    }
+
+    fn id_of(&self, step: Step) -> Option<records::RequestId> {
+        self.election.id.map(|it| it.of_step(self.number_of(step)))
     }
 }
 
@@ -234,8 +306,12 @@ fn only(key: &Bytes) -> RangeRequest {
     RangeRequest { key: key.clone(), keys_only: true, ..Default::default() }
 }
 
-fn unchanged(record: &KeyValue) -> Compare {
-    guard(&record.key, CompareTarget::Mod, TargetUnion::ModRevision(record.mod_revision))
+fn put_at(key: &Bytes, revision: i64) -> Compare {
+    guard(key, CompareTarget::Mod, TargetUnion::ModRevision(revision))
+}
+
+fn never(key: &Bytes) -> Compare {
+    created_at(key, -1)
 }
 
 fn expired() -> Status {

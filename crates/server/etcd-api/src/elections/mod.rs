@@ -58,9 +58,12 @@ pub struct Election {
 }
 
 /// What a transaction answered.
+#[derive(Default)]
 struct Found {
     succeeded: bool,
     revision: i64,
+    /// Of the try that this answer was first given to. A leader of 0.2.0 names none.
+    claimant: u64,
     responses: Vec<Response>,
 }
 
@@ -252,7 +255,8 @@ impl Election {
         }
         let TxnResponse { header, succeeded, responses } = decode(answer?.response)?;
         let responses = responses.into_iter().filter_map(|it| it.response).collect();
-        Ok(Found { succeeded, revision: header.unwrap_or_default().revision, responses })
+        let ResponseHeader { revision, member_id: claimant, .. } = header.unwrap_or_default();
+        Ok(Found { succeeded, revision, claimant, responses })
     }
 }
 

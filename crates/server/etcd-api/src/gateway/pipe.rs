@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes, BytesMut};
 use futures_util::{Stream, stream};
-use http::header::{CONTENT_TYPE, TE};
+use http::header::{CONTENT_TYPE, TE, USER_AGENT};
 use http::{HeaderMap, Request};
 use reactors::Place;
 use tokio::io::DuplexStream;
@@ -58,6 +58,7 @@ impl Gateway {
         let package = if method.grpc.contains('.') { "" } else { "etcdserverpb." };
         let head = Request::post(format!("http://gateway/{package}{}", method.grpc));
         let head = head.header(CONTENT_TYPE, "application/grpc").header(TE, "trailers");
+        let head = head.header(USER_AGENT, crate::watch::GATEWAY_AGENT);
         let mut head = head.body(()).expect("the headers are constant");
         head.headers_mut().extend(metadata);
         let calling = async {

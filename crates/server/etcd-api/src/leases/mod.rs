@@ -3,6 +3,7 @@
 mod renewals;
 mod revoker;
 mod shards;
+mod upgrade;
 
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
@@ -28,6 +29,7 @@ use crate::rights::Need;
 use crate::{Api, errors};
 use revoker::Revoker;
 use shards::Courier;
+pub use upgrade::Upgrade;
 
 /// Outlasts a failover of a shard that has keys of a revoked lease.
 const ENDING_TRIES: usize = 20;
@@ -81,7 +83,15 @@ impl Connection {
     ) -> Result<LeaseGrantResponse, Status> {
         let (owner, takes_any_id) = (self.caller.proof.cert.bearer.name(), id == 0);
         let id = if takes_any_id { new_id() } else { id };
-        let grant = |_| Call::Grant { id, ttl, owner: owner.to_owned(), takes_any_id };
+        // No earlier lease had an id that is chosen here.
+        let is_upgraded_everywhere = !takes_any_id && self.api.is_upgraded_everywhere().await;
+        let grant = |_| Call::Grant {
+            id,
+            ttl,
+            owner: owner.to_owned(),
+            takes_any_id,
+            is_upgraded_everywhere,
+        };
         let reply = loop {
             match self.at_home(Need::Lease, request_id, grant).await {
                 Err(error) if errors::is_deleting(&error) => self.api.pause_for_deletion().await?,

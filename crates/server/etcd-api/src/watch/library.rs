@@ -17,6 +17,8 @@ use crate::errors;
 /// otherwise never send a page.
 const TIME_TO_CATCH_UP: Duration = Duration::from_secs(1);
 
+pub const GATEWAY_AGENT: &str = "blindlog-gateway";
+
 /// The language of a call's gRPC library.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Library {
@@ -27,6 +29,10 @@ pub enum Library {
     Sound,
     /// It may be any of them, behind a proxy that has replaced the user agent.
     Unknown,
+    /// Either such a proxy, or a program that speaks gRPC by itself and expects etcd's answers.
+    Bare,
+    /// `etcd grpc-proxy`. Its headers are those of Go's client, and any library may be behind it.
+    Proxy,
 }
 
 impl Library {
@@ -36,9 +42,10 @@ impl Library {
             agent if agent.contains("grpc-python") => Self::Python,
             agent if agent.contains("grpc-java") => Self::Java,
             agent if agent.contains("grpc-node") => Self::Node,
-            agent if agent.contains("grpc-go") || agent.contains("tonic") => Self::Sound,
-            // The gateway, or a program that speaks HTTP/2 by itself.
-            "" => Self::Sound,
+            agent if agent.contains("tonic") || agent == GATEWAY_AGENT => Self::Sound,
+            // Go's client adds this to every call.
+            _ if headers.contains_key("client-api-version") => Self::Sound,
+            agent if agent.is_empty() || agent.contains("grpc-go") => Self::Bare,
             _ => Self::Unknown,
         }
     }
@@ -56,7 +63,7 @@ impl Library {
             Self::Node if last.created => Err(Status::unavailable(
                 "blindlog: a watch was refused; ask for the others in a new call",
             )),
-            Self::Unknown => as_error(last),
+            Self::Unknown | Self::Bare => as_error(last),
             _ => Ok(()),
         };
         if checked.is_err() {
@@ -84,7 +91,7 @@ impl Library {
     /// cancel the old watch would end the new one in silence.
     pub fn first_watch_id(self) -> i64 {
         match self {
-            Self::Python | Self::Unknown => rand::random_range(0..1 << 52),
+            Self::Python | Self::Unknown | Self::Bare => rand::random_range(0..1 << 52),
             _ => 0,
         }
     }
@@ -113,9 +120,14 @@ impl Library {
         }
     }
 
-    /// Whether `created` has the present revision, which must then be confirmed.
+    /// Whether `created` may have the present revision, which must then be confirmed.
     pub fn is_told_the_present(self, watch: &WatchCreateRequest) -> bool {
-        self == Self::Sound || watch.start_revision <= 0
+        matches!(self, Self::Sound | Self::Bare) || watch.start_revision <= 0
+    }
+
+    /// Whether `created` must stay below every event that the watch is yet to be sent.
+    pub fn may_skip_backlog(self, watch: &WatchCreateRequest) -> bool {
+        self == Self::Bare && watch.start_revision > 0
     }
 }
 

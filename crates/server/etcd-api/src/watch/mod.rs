@@ -10,12 +10,15 @@
 //! So nothing queues up for a slow client: its
 //! watches just fall behind, and are cancelled as compacted if history overtakes them.
 //!
-//! Calls that stall can use up the room for full pages. A watch then goes on in small ones.
+//! Calls that stall can use up the room for full pages. A watch then goes on in small ones, until
+//! those calls have [given their room back](parcel).
 //!
 //! The watches that a change of rights denies end together, in the order of their ids. So neither
 //! the time nor the order tells which of them had news.
 
 mod library;
+mod parcel;
+mod proxy;
 mod resumption;
 mod sleepers;
 mod source;
@@ -24,19 +27,21 @@ mod watcher;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use etcd_proto::watch_create_request::FilterType;
 use etcd_proto::watch_request::RequestUnion::{CancelRequest, CreateRequest, ProgressRequest};
 use etcd_proto::{WatchCreateRequest, WatchRequest, WatchResponse};
+use futures_util::FutureExt;
 use h2::RecvStream;
 use keeper::Refusal;
 use paxos::ShardId;
 use prost::Message;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::task::{self, AbortHandle, JoinError, JoinSet};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::{Code, Status};
 use trail::{Action, Keys, Outcome, Touch};
 
@@ -51,7 +56,9 @@ use crate::not_grpc::Fault;
 use crate::pool::{Grant, Pool, Room};
 use crate::receipt::Receipt;
 use crate::rights::Need;
-pub use library::Library;
+pub use library::{GATEWAY_AGENT, Library};
+use parcel::{Parcel, Parcels};
+pub use proxy::Proxies;
 use resumption::Resumption;
 use source::SMALL_PAGE;
 pub use source::{Ask, Source, Tails};
@@ -69,6 +76,8 @@ const TOO_MANY: &str = "etcdserver: too many requests";
 
 /// Requests that Python queued while it was connecting follow one by one, as its threads take turns.
 const SETTLING: Duration = Duration::from_millis(250);
+/// A call that takes nothing for this long gives up its pages, if their room is wanted.
+const BRIEF_STALL: Duration = Duration::from_millis(500);
 const PERMISSION_DENIED: &str =
     "rpc error: code = PermissionDenied desc = etcdserver: permission denied";
 /// For the pages that one call has in hand. A stalled call leaves room for its connection's others.
@@ -81,12 +90,15 @@ struct Call {
     /// Whether the client wants to be told that there is no leader.
     requires_leader: bool,
     library: Library,
+    /// Whether `etcd grpc-proxy` would have made this call, and each of its watches so far.
+    may_be_proxy: AtomicBool,
     user: User,
     /// If the call names one, its watches concern only that shard's keys.
     shard: Option<ShardId>,
     outbox: mpsc::Sender<Letter>,
     page_bytes: Room,
     small_page_bytes: Room,
+    parcels: Arc<Parcels>,
     progress_requests: watch::Sender<()>,
     /// Each watch holds a copy while its shard answers.
     served: Arc<()>,
@@ -95,15 +107,17 @@ struct Call {
     long_pages: Arc<()>,
 }
 
-/// Responses that go out back to back, and the room that they take.
-#[derive(Default)]
 struct Letter {
     shard: ShardId,
-    responses: Vec<Bytes>,
-    room: Vec<Grant>,
+    contents: Contents,
     receipt: Option<Arc<Receipt>>,
     _long_page: Option<Arc<()>>,
     _unsent: Option<oneshot::Sender<()>>,
+}
+
+enum Contents {
+    WithoutEvents(Bytes),
+    Page(Arc<Parcel>),
 }
 
 /// A watch's last response, or a reason to end the whole call.
@@ -122,6 +136,8 @@ struct Watches {
     /// When each shard was last found to be stuck, so that further watches need not wait as long.
     stuck_at: HashMap<ShardId, Instant>,
     resumption: Resumption,
+    /// Has a task if this call has the proxy's probe.
+    probe: JoinSet<()>,
 }
 
 /// A watch of which its client is yet to be told.
@@ -194,11 +210,15 @@ pub async fn serve(
         connection: connection.clone(),
         requires_leader,
         library,
+        may_be_proxy: AtomicBool::new(
+            matches!(library, Library::Sound | Library::Bare) && !requires_leader,
+        ),
         user,
         shard,
         outbox,
         page_bytes: Pool::new(CALL_PAGE_BYTES).room(quota.client),
         small_page_bytes: Pool::new(CALL_SMALL_PAGE_BYTES).room(quota.client),
+        parcels: Arc::default(),
         progress_requests: watch::Sender::new(()),
         served: Arc::new(()),
         long_pages: Arc::new(()),
@@ -211,6 +231,12 @@ pub async fn serve(
     // Many stalled watchers together would otherwise keep all the room for pages that their connection or name has.
     let is_in_the_way = || (page_bytes.is_in_use() || small_page_bytes.is_in_use()) && is_used_up();
     let may_stall = || long_pages.strong_count() == 1 && !is_in_the_way();
+    let parcels = call.parcels.clone();
+    let make_room = || {
+        if is_used_up() || quota.small_pages.is_wanted() {
+            parcels.empty();
+        }
+    };
     let watches = Watches {
         call,
         tasks: JoinSet::new(),
@@ -220,10 +246,13 @@ pub async fn serve(
         next_id: library.first_watch_id(),
         stuck_at: HashMap::new(),
         resumption: Resumption::default(),
+        probe: JoinSet::new(),
     };
     // The outbox closes with the last watch, so the status never cuts a response short.
     let ended = tokio::try_join!(async { Ok(watches.run(requests).await) }, async {
-        deliver(&connection, letters, &mut outgoing, Arc::new(room), may_stall).await.ok_or(())
+        deliver(&connection, letters, &mut outgoing, Arc::new(room), may_stall, make_room)
+            .await
+            .ok_or(())
     },);
     if let Ok((status, ())) = ended {
         outgoing.end(status);
@@ -237,6 +266,7 @@ async fn deliver(
     to: &mut Outgoing,
     call_room: Arc<Grant>,
     may_stall: impl Fn() -> bool,
+    make_room: impl Fn(),
 ) -> Option<()> {
     loop {
         let letter = tokio::select! {
@@ -250,11 +280,36 @@ async fn deliver(
                 () = to.abandoned() => return None,
             }
         }
-        let room = Arc::new((letter.room, call_room.clone()));
-        for response in letter.responses {
-            let response = grpc::holding(response, room.clone());
-            to.send(&connection.api.header(letter.shard), response, &may_stall).await?;
+        let progress = Notify::new();
+        let sending = async {
+            match letter.contents {
+                Contents::WithoutEvents(response) => {
+                    let response = grpc::holding(response, call_room.clone());
+                    to.send(&connection.api.header(letter.shard), response, &may_stall).await
+                }
+                Contents::Page(parcel) => {
+                    parcel.send(connection, to, &call_room, &may_stall, &progress).await
+                }
+            }
+        };
+        let stalling = async {
+            loop {
+                if timeout(BRIEF_STALL, progress.notified()).await.is_err() {
+                    make_room();
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            sent = sending => sent?,
+            () = stalling => {}
         }
+    }
+}
+
+impl Contents {
+    fn of(response: &WatchResponse) -> Self {
+        Self::WithoutEvents(response.encode_to_vec().into())
     }
 }
 
@@ -347,6 +402,10 @@ impl Watches {
     /// `None` if the watch has been refused.
     async fn prepare(&mut self, mut watch: WatchCreateRequest) -> Result<Option<Begun>, Status> {
         let call = self.call.clone();
+        call.may_be_proxy.fetch_and(proxy::may_have_sent(&watch), Relaxed);
+        if proxy::is_its_probe(&watch) && self.probe.is_empty() {
+            self.probe.spawn(call.connection.api.clone().make_proxy_known(call.key()));
+        }
         watch.names_shard = call.shard.is_some();
         // Every change is held against these, and the message may have any number.
         let is_set = |filter: &i32| watch.filters.contains(filter);
@@ -375,16 +434,16 @@ impl Watches {
             Err(reason) => return call.tell_last(ShardId(0), refusal(reason)).await.map(|()| None),
         };
         let stand_in = self.resumption.stand_in(shard, watch.start_revision);
-        let (response, start) = match stand_in.filter(|_| !call.library.is_told_the_present(&watch))
-        {
-            Some(response) => (response, Start::Unconfirmed),
-            None => match self.begin(shard, &watch).await? {
-                Some(begun) => (begun, Start::Begun),
-                // Only the shard can tell where a watch from now on begins.
-                None if watch.start_revision <= 0 => (cancelled(SHARD_IS_STUCK), Start::Stuck),
-                None => (WatchResponse::default(), Start::Stuck),
-            },
-        };
+        let (response, start) =
+            match stand_in.filter(|_| !call.library().is_told_the_present(&watch)) {
+                Some(response) => (response, Start::Unconfirmed),
+                None => match self.begin(shard, &watch).await? {
+                    Some(begun) => (begun, Start::Begun),
+                    // Only the shard can tell where a watch from now on begins.
+                    None if watch.start_revision <= 0 => (cancelled(SHARD_IS_STUCK), Start::Stuck),
+                    None => (WatchResponse::default(), Start::Stuck),
+                },
+            };
         Ok(Some(Begun { shard, watch, room, response, start }))
     }
 
@@ -411,7 +470,10 @@ impl Watches {
             self.next_id = ids.start;
         }
         let (mut header, watch_id) = (begun.header.unwrap_or_default(), watch.watch_id);
-        header.revision = call.library.created_at(&watch, header.revision);
+        header.revision = call.library().created_at(&watch, header.revision);
+        if call.library.may_skip_backlog(&watch) && header.revision >= watch.start_revision {
+            header.revision = header.revision.min(call.quiet_until(shard, &watch).await);
+        }
         let header = Some(header);
         let created = WatchResponse { header, watch_id, created: true, ..Default::default() };
         call.tell(shard, created, receipt).await;
@@ -535,6 +597,27 @@ impl Watches {
 }
 
 impl Call {
+    fn key(&self) -> u64 {
+        self.connection.caller.proof.cert.key.0
+    }
+
+    fn library(&self) -> Library {
+        let is_proxy =
+            self.may_be_proxy.load(Relaxed) && self.connection.api.proxies.has(self.key());
+        if is_proxy { Library::Proxy } else { self.library }
+    }
+
+    /// A revision up to which `watch` has no events. It waits for no room to find a later one.
+    async fn quiet_until(&self, shard: ShardId, watch: &WatchCreateRequest) -> i64 {
+        let page = async {
+            let room = self.room_for_small_page().now_or_never()?;
+            self.source(shard).small_page(watch, room).await.ok()?
+        };
+        let page = page.await.map(|it| it.response);
+        let quiet = page.filter(|it| it.event_count() == 0 && !it.rest.canceled);
+        quiet.map_or(watch.start_revision - 1, |it| revision(&it.rest))
+    }
+
     fn source(&self, shard: ShardId) -> Source<'_> {
         Source { api: &self.connection.api, shard, client: self.connection.quota.client }
     }
@@ -569,13 +652,22 @@ impl Call {
     }
 
     async fn tell(&self, shard: ShardId, response: WatchResponse, receipt: Option<Arc<Receipt>>) {
-        let responses = vec![response.encode_to_vec().into()];
+        let contents = Contents::of(&response);
         // If the client has gone, the call is about to be dropped.
-        _ = self.outbox.send(Letter { shard, responses, receipt, ..Letter::default() }).await;
+        _ = self
+            .outbox
+            .send(Letter { shard, contents, receipt, _long_page: None, _unsent: None })
+            .await;
     }
 
     /// Tells that a watch has ended or was refused. An error ends the call, in its place or after it.
     async fn tell_last(&self, shard: ShardId, last: WatchResponse) -> Result<(), Status> {
+        if self.library() == Library::Proxy {
+            for response in proxy::in_place_of(last) {
+                self.tell(shard, response, None).await;
+            }
+            return Ok(());
+        }
         self.library.check_last(&last)?;
         self.tell(shard, last.clone(), None).await;
         self.library.check_after_last(&last).await
@@ -587,8 +679,7 @@ impl Call {
         &self,
         shard: ShardId,
         watch: &WatchCreateRequest,
-        responses: Vec<Bytes>,
-        room: Vec<Grant>,
+        contents: Contents,
         is_long: bool,
     ) -> Result<oneshot::Receiver<()>, &'static str> {
         let (unsent, sent) = oneshot::channel();
@@ -596,7 +687,7 @@ impl Call {
         if let Ok(place) = self.outbox.reserve().await {
             self.check_rights(watch)?;
             let _unsent = Some(unsent);
-            place.send(Letter { shard, responses, room, receipt: None, _long_page, _unsent });
+            place.send(Letter { shard, contents, receipt: None, _long_page, _unsent });
         }
         Ok(sent)
     }

@@ -86,9 +86,19 @@ struct Local<'a> {
 /// Some events, and the room that they take.
 pub struct Page {
     pub response: EncodedPage,
+    /// What it was read for.
+    pub watch: WatchCreateRequest,
     pub room: Vec<Grant>,
     /// Whether other connections may be waiting for its room.
     pub is_long: bool,
+}
+
+impl Page {
+    /// Gives back the room that it does not need.
+    pub fn shrink_room(&mut self) {
+        let bytes = self.response.weight();
+        self.room.iter_mut().for_each(|grant| _ = grant.shrink_to(bytes));
+    }
 }
 
 impl PageSize {
@@ -165,7 +175,7 @@ impl<'a> Source<'a> {
         if is_too_large {
             response.rest.compact_revision = watch.start_revision + 1;
         }
-        Ok(Page { response, room, is_long })
+        Ok(Page { response, watch: watch.clone(), room, is_long })
     }
 
     /// `None` if the next events do not fit in a [`SMALL_PAGE`].
@@ -176,7 +186,9 @@ impl<'a> Source<'a> {
     ) -> Result<Option<Page>, Status> {
         Ok(match self.read_page(watch, PageSize::Small, &mut room).await? {
             Err(Rejection::ResponseTooLarge) => None,
-            page => Some(Page { response: split(page)?, room, is_long: false }),
+            page => {
+                Some(Page { response: split(page)?, watch: watch.clone(), room, is_long: false })
+            }
         })
     }
 

@@ -6,14 +6,13 @@ use std::time::Duration;
 use etcd_proto::{ResponseHeader, WatchCreateRequest, WatchResponse};
 use futures_util::FutureExt;
 use paxos::ShardId;
-use prost::Message;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep};
 use tonic::Status;
 
 use super::source::{Page, Source};
 use super::tail::Lull;
-use super::{Call, cancelled, revision};
+use super::{Call, Contents, cancelled, revision};
 use crate::pool::Grant;
 
 /// etcd waits ten minutes. Under a heavy load our history may be far shorter than that, and a quiet
@@ -26,8 +25,6 @@ pub const OUTAGE: Duration = Duration::from_secs(3);
 pub const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A watch may last for months, so the audit trail is told this often that it still gets events.
 const AUDIT_INTERVAL: Duration = Duration::from_secs(60);
-/// A response is cut into fragments of about this size, for a watch that asks for that.
-const FRAGMENT_BYTES: usize = 2 << 20;
 
 /// What its shard had said of a watch when its client was sent `created`.
 #[derive(Clone, Copy, PartialEq)]
@@ -186,7 +183,7 @@ impl Watcher {
         let mut page = self.first_page(source).await?;
         loop {
             let bytes = page.response.weight();
-            page.room.iter_mut().for_each(|grant| _ = grant.shrink_to(bytes));
+            page.shrink_room();
             watch.start_revision = revision(&page.response.rest) + 1;
             let reads_on =
                 bytes >= records::watch::PAGE_BYTES && !page.is_long && self.call.may_read_ahead();
@@ -222,21 +219,29 @@ impl Watcher {
     ) -> Result<Option<WatchResponse>, &'static str> {
         // A long page's room is held while those before it are sent.
         let is_long = pages.iter().any(|page| page.is_long);
-        for Page { mut response, room, .. } in pages {
-            if response.rest.canceled {
-                return self.call.check_rights(&self.watch).map(|()| Some(response.rest));
+        // All are packed before the first waits for the client.
+        let (mut parcels, mut last) = (Vec::new(), None);
+        for mut page in pages {
+            if page.response.rest.canceled {
+                last = Some(page.response.rest);
+                break;
             }
-            response.rest.watch_id = self.watch.watch_id;
+            page.response.rest.watch_id = self.watch.watch_id;
+            parcels.push((page.response.event_count(), self.call.parcels.pack(self.shard, page)));
+        }
+        for (events, parcel) in parcels {
             if self.audited_at.elapsed() >= AUDIT_INTERVAL {
                 self.call.audit("WatchGoesOn", &self.watch, trail::Outcome::Ok);
                 self.audited_at = Instant::now();
             }
-            self.meter.sent(response.event_count());
-            let fragment_bytes = if self.watch.fragment { FRAGMENT_BYTES } else { usize::MAX };
-            let responses = response.into_responses(fragment_bytes);
-            let sent = self.call.send(self.shard, &self.watch, responses, room, is_long).await?;
+            self.meter.sent(events);
+            let sent =
+                self.call.send(self.shard, &self.watch, Contents::Page(parcel), is_long).await?;
             self.last_page = Some(sent);
             self.spoke_at = Instant::now();
+        }
+        if last.is_some() {
+            return self.call.check_rights(&self.watch).map(|()| last);
         }
         // Each watch answers for itself, since revisions differ from shard to shard.
         if self.owes_progress(through) {
@@ -248,8 +253,7 @@ impl Watcher {
                 let header = Some(ResponseHeader { revision: through, ..Default::default() });
                 let progress =
                     WatchResponse { header, watch_id: self.watch.watch_id, ..Default::default() };
-                let responses = vec![progress.encode_to_vec().into()];
-                self.call.send(self.shard, &self.watch, responses, Vec::new(), false).await?;
+                self.call.send(self.shard, &self.watch, Contents::of(&progress), false).await?;
             }
         }
         self.watch.start_revision = self.watch.start_revision.max(through + 1);
@@ -290,7 +294,7 @@ mod tests {
             let header = Some(ResponseHeader { revision, ..Default::default() });
             let rest = WatchResponse { header, ..Default::default() };
             let response = records::watch::EncodedPage::without_events(rest);
-            Page { response, room: Vec::new(), is_long: false }
+            Page { response, watch: Default::default(), room: Vec::new(), is_long: false }
         };
         assert_eq!(covered_by(&[page(2835), page(2790)]), Some(2835));
     }

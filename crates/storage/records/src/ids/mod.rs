@@ -6,7 +6,7 @@
 //!
 //! Ids age by the time for which leaders have taken writes, so neither a wrong clock nor an outage
 //! shortens their life. A UUIDv7 whose time is among the forgotten [`times`] is always refused, so no
-//! clock can have it applied twice. The leader's clock only keeps the present out of those times.
+//! clock can have it applied twice. The keepers' clocks only keep the present out of those times.
 //! `journal/request-ids.md` has the designs that this was weighed against.
 
 mod answer;
@@ -70,7 +70,9 @@ impl Default for IdLimits {
 }
 
 pub(crate) struct Ids {
-    limits: IdLimits,
+    pub limits: IdLimits,
+    /// Gives the time since 1970 by all keepers, from that by the leader's clock.
+    pub clock: Box<dyn Fn(Duration) -> Duration + Send + Sync>,
     memory: Mutex<Memory>,
 }
 
@@ -103,7 +105,7 @@ enum Ration {
 impl Ids {
     pub fn new(limits: IdLimits) -> Self {
         let memory = Memory { hints: Hints::new(), followed: 0, leading: None };
-        Self { limits, memory: Mutex::new(memory) }
+        Self { limits, clock: Box::new(|own| own), memory: Mutex::new(memory) }
     }
 
     /// Gives `command` to `execute`, unless that has been done before.
@@ -130,11 +132,12 @@ impl Ids {
             // Even a reply takes a slot, and the room that is left is the cleaning's.
             return if tx.is_held() { Err(Error::Refused(Lack::Cleaning)) } else { Ok(reply) };
         }
+        let now_ms = self.now_ms(tx);
         if let Some(made_ms) = id.made_at_ms {
             if ledger.forgotten.contains(made_ms) {
                 return Ok(reject(Rejection::IdTooOld));
             }
-            if made_ms > known_ms(&ledger, tx) + AHEAD_MAX_MS {
+            if made_ms > known_ms(&ledger, now_ms) + AHEAD_MAX_MS {
                 return Ok(reject(Rejection::IdAhead));
             }
         }
@@ -143,7 +146,7 @@ impl Ids {
         let kept = if is_of_leases { &leases::Reply::without_keys(&reply) } else { &reply };
         let Some(answer) = answer::to_keep(id, kept, tx) else { return Ok(reply) };
         let entry = Entry { digest: id.digest, request_hash: id.request_hash, answer: &answer };
-        if let Err(lack) = self.take_room(id, &entry, &ledger, tx) {
+        if let Err(lack) = self.take_room(id, &entry, &ledger, now_ms, tx) {
             tx.discard();
             return into_reply(Err(lack.into()));
         }
@@ -169,7 +172,7 @@ impl Ids {
             ledger.close(tx, open, None);
         }
         if let Some(due_ms) = ledger.dates.served_ms.checked_sub(self.kept_ms()) {
-            let passed_ms = now_ms(tx).saturating_sub(self.skew_ms());
+            let passed_ms = self.now_ms(tx).saturating_sub(self.skew_ms());
             let is_sparing = !tx.low_on_space() && ledger.has_timeless(tx)?;
             for _ in 0..PAGES_FORGOTTEN_AT_ONCE {
                 let has_room = is_sparing && ledger.bytes < self.limits.spare_bytes;
@@ -280,6 +283,7 @@ impl Ids {
         id: &RequestId,
         entry: &Entry,
         ledger: &Ledger,
+        now_ms: u64,
         tx: &Transaction,
     ) -> Result<(), Rejection> {
         let Some(tenure) = tx.tenure() else { return Ok(()) };
@@ -294,12 +298,13 @@ impl Ids {
             *taken <= bytes_max
         };
         // Such an id holds its room for long, so it gets no ration, and half the room for one day.
-        let is_ahead = id.made_at_ms.is_some_and(|it| it > now_ms(tx) + self.kept_ms());
+        let is_ahead = id.made_at_ms.is_some_and(|it| it > now_ms + self.kept_ms());
         let frees_nothing = tx.low_on_space() && tx.written_bytes() == 0;
         if frees_nothing && (is_ahead || !take(Ration::LowOnSpace, LOW_ON_SPACE_BYTES)) {
             return Err(Rejection::NoSpace);
         }
-        let days = id.made_at_ms.unwrap_or(0).saturating_sub(known_ms(ledger, tx)).div_ceil(DAY_MS);
+        let days =
+            id.made_at_ms.unwrap_or(0).saturating_sub(known_ms(ledger, now_ms)).div_ceil(DAY_MS);
         if is_ahead && ledger.bytes >= self.limits.bytes / 2 / days.max(1) {
             return Err(Rejection::TooManyIds);
         }
@@ -315,6 +320,10 @@ impl Ids {
     fn served_ms(&self, ledger: &Ledger, tenure: Tenure) -> u64 {
         let (ledgers_ms, served) = self.memory.lock().leading(ledger, tenure).began;
         ledgers_ms + (tenure.served - served).as_millis() as u64
+    }
+
+    fn now_ms(&self, tx: &Transaction) -> u64 {
+        (self.clock)(tx.now().duration_since(UNIX_EPOCH).unwrap_or_default()).as_millis() as u64
     }
 
     fn kept_ms(&self) -> u64 {
@@ -340,11 +349,7 @@ impl Memory {
     }
 }
 
-/// This leader's clock may be far behind, but some leader's has passed what is forgotten.
-fn known_ms(ledger: &Ledger, tx: &Transaction) -> u64 {
-    now_ms(tx).max(ledger.forgotten.latest_ms())
-}
-
-fn now_ms(tx: &Transaction) -> u64 {
-    tx.now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+/// The clocks may be far behind, but they have once passed what is forgotten.
+fn known_ms(ledger: &Ledger, now_ms: u64) -> u64 {
+    now_ms.max(ledger.forgotten.latest_ms())
 }

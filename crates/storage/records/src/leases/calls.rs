@@ -19,6 +19,8 @@ pub enum Call {
         owner: String,
         /// Whether the next free id will do.
         takes_any_id: bool,
+        /// Whether every shard has replied that it is upgraded.
+        is_upgraded_everywhere: bool,
     },
     Renew {
         ids: Vec<i64>,
@@ -84,6 +86,7 @@ pub struct Reply {
     /// Of the lease whose keys were deleted. It is empty after an expiry.
     pub revoker: Bytes,
     pub task: Option<Task>,
+    pub is_upgraded: bool,
 }
 
 /// What is left to do for a lease that is closing, a copy in doubt, or either if it is over.
@@ -128,7 +131,7 @@ impl Reply {
 
     /// Takes in a copy's reply to [`Call::Inspect`], unless that is left of an earlier lease.
     pub fn add_keys_of(&mut self, copy: Self, is_wanted: impl Fn(&Bytes) -> bool) {
-        if !super::differ(self.grant, copy.grant) {
+        if !super::differ(copy.grant, self.grant) {
             self.keys.extend(copy.keys.into_iter().filter(is_wanted));
         }
     }

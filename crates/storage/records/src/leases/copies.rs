@@ -9,10 +9,11 @@ use crate::{Failure, Rejection};
 
 impl Leasing<'_> {
     pub(super) fn ask(&mut self, id: i64, now_ms: u64) -> Result<Reply, Failure> {
-        if let Some(copy) = Lease::load(self.tx, id)? {
-            return Ok(Reply { task: copy.task(), ..Reply::default() });
-        }
-        let mut copy = self.create(id, now_ms)?;
+        let mut copy = match Lease::load(self.tx, id)? {
+            Some(copy) if copy.task().is_none() && copy.is_outdated(self.is_upgraded) => copy,
+            Some(copy) => return Ok(Reply { task: copy.task(), ..Reply::default() }),
+            None => self.create(id, now_ms)?,
+        };
         self.queue(&mut copy);
         Ok(Reply { task: copy.task(), ..Reply::default() })
     }
@@ -57,6 +58,8 @@ impl Leasing<'_> {
                 None if is_awaited => Lease::create(self.tx, id, now_ms)?,
                 None => self.create(id, now_ms)?,
             };
+            // A lease that lives after the upgrade closes before it ends, so this copy will hear of that.
+            let grant = if ticket == 0 { grant } else { grant.max(LOADED) };
             Lease { grant, ticket: 0, revoker: Bytes::new(), ..copy }
                 .save_ending(self.tx, now_ms.saturating_add(left_ms));
         }

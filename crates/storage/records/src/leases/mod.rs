@@ -13,6 +13,7 @@
 //! Each of these states is a stored [`Task`], which [`steps`] finish.
 
 mod calls;
+mod claims;
 mod clock;
 mod copies;
 mod ending;
@@ -68,8 +69,8 @@ impl Leasing<'_> {
         Counters::for_client(self.tx)?;
         let now_ms = self.clock.read(self.tx)?;
         let reply = match (call, self.tx.shard() == HOME) {
-            (Call::Grant { id, ttl, owner, takes_any_id }, true) => {
-                self.grant(id, ttl, owner, takes_any_id, now_ms)?
+            (Call::Grant { id, ttl, owner, takes_any_id, is_upgraded_everywhere }, true) => {
+                self.grant(id, ttl, owner, [takes_any_id, is_upgraded_everywhere], now_ms)?
             }
             (Call::Renew { ids, by }, true) => self.renew(&ids, &by, now_ms)?,
             (Call::Revoke { id, by, revoker }, true) => self.revoke(id, &by, revoker)?,
@@ -85,7 +86,8 @@ impl Leasing<'_> {
             (Call::Doubt { id, revoker }, false) => self.doubt(id, revoker)?,
             _ => return Err(Rejection::Malformed.into()),
         };
-        Ok(Reply { revision: Counters::load(self.tx)?.revision, ..reply }.accept())
+        let (revision, is_upgraded) = (Counters::load(self.tx)?.revision, (self.is_upgraded)());
+        Ok(Reply { revision, is_upgraded, ..reply }.accept())
     }
 
     fn grant(
@@ -93,7 +95,7 @@ impl Leasing<'_> {
         mut id: i64,
         ttl: i64,
         owner: String,
-        takes_any_id: bool,
+        [takes_any_id, is_upgraded_everywhere]: [bool; 2],
         now_ms: u64,
     ) -> Result<Reply, Failure> {
         while takes_any_id && Lease::load(self.tx, id)?.is_some() {
@@ -107,7 +109,8 @@ impl Leasing<'_> {
                 return Err(Rejection::Deleting.into());
             }
         }
-        let grant = if (self.is_upgraded)() { self.number() } else { 0 };
+        let number = 2 * self.number() + u64::from(!is_upgraded_everywhere);
+        let grant = if (self.is_upgraded)() { number } else { 0 };
         let mut lease = Lease { ttl, owner: Some(owner), grant, ..self.create(id, now_ms)? };
         lease.save_ending(self.tx, end_of(ttl, now_ms));
         Ok(Reply { leases: vec![lease.standing(now_ms)], ..Reply::default() })
@@ -200,11 +203,15 @@ impl Actor {
 }
 
 /// Whether a key may be put under the lease.
-pub(crate) fn check(tx: &Transaction, id: i64) -> Result<(), Failure> {
+pub(crate) fn check(
+    tx: &Transaction,
+    id: i64,
+    is_upgraded: &dyn Fn() -> bool,
+) -> Result<(), Failure> {
     match (Lease::load(tx, id)?, tx.shard()) {
         (Some(lease), HOME) if lease.is_living() => Ok(()),
         (_, HOME) => Err(Rejection::LeaseNotFound.into()),
-        (Some(copy), _) if copy.ends_ms != IN_DOUBT => Ok(()),
+        (Some(copy), _) if copy.ends_ms != IN_DOUBT && !copy.is_outdated(is_upgraded) => Ok(()),
         _ => Err(Rejection::LeaseNotCopied(id).into()),
     }
 }
@@ -220,7 +227,7 @@ pub(crate) fn reattach(
     let weight = rows::weight_of(key);
     // A put with `ignore_lease` names none. A keeper of 0.2.0 would not ask the home for it.
     if old == new && new != 0 && Lease::load(tx, new)?.is_some_and(|it| it.ticket != 0) {
-        check(tx, new)?;
+        check(tx, new, &|| true)?;
     }
     if old != new && old != 0 {
         let lease = Lease::load(tx, old)?.ok_or_else(inconsistent)?;
@@ -270,9 +277,10 @@ pub(crate) fn clear_some(tx: &mut Transaction, rows_max: usize) -> Result<bool, 
     Ok(!rows.is_empty())
 }
 
-/// A grant without a number may be any.
-fn differ(grant: u64, other: u64) -> bool {
-    grant != other && grant != 0 && other != 0
+/// Whether none of a copy's keys is of the home's lease. A copy without a number may have taken keys
+/// of any lease that was granted before its shard was upgraded. Those have zero or an odd number.
+fn differ(copy: u64, home: u64) -> bool {
+    copy != home && home != 0 && (copy != 0 || home.is_multiple_of(2))
 }
 
 fn checked(id: i64, ttl: i64) -> Result<i64, Rejection> {

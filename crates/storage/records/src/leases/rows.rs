@@ -4,7 +4,7 @@
 //! |----------------------|--------------|
 //! | `x`                  | [`Progress`], while there is any lease |
 //! | `xe` + its end + id  |              |
-//! | `xk` + id + key      |              |
+//! | `xk` + id + key      | nothing, or its [`Claims`] |
 //! | `xl` + id            | [`Lease`]    |
 
 use std::ops::Range;
@@ -15,6 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use store::{Error, Footprint, Row, Transaction, View};
 
+use super::claims::Claims;
 use super::{Standing, Task};
 use crate::rows::{Counters, decode, encode, inconsistent};
 
@@ -93,6 +94,11 @@ impl Lease {
         self.ttl > 0 && self.next_key.is_none()
     }
 
+    /// For a copy: whether it is from before the upgrade, and must ask which lease has its id now.
+    pub fn is_outdated(&self, is_upgraded: &dyn Fn() -> bool) -> bool {
+        self.grant == 0 && is_upgraded()
+    }
+
     /// `None` if any shard may have one.
     pub fn copies(&self) -> Option<Vec<ShardId>> {
         self.owner.as_ref().map(|_| self.copies.clone())
@@ -156,6 +162,24 @@ pub fn attach(tx: &mut Transaction, id: i64, key: &[u8]) {
 
 pub fn detach(tx: &mut Transaction, id: i64, key: &[u8]) {
     tx.delete(&key_row(id, key));
+}
+
+pub fn claims(view: &impl View, id: i64, key: &[u8]) -> Result<Option<Claims>, Error> {
+    view.get(&key_row(id, key))?.filter(|it| !it.head().is_empty()).as_ref().map(decode).transpose()
+}
+
+/// Does nothing unless the key is attached.
+pub fn save_claims(
+    tx: &mut Transaction,
+    id: i64,
+    key: &[u8],
+    claims: &Claims,
+) -> Result<(), Error> {
+    let row_key = key_row(id, key);
+    if tx.get(&row_key)?.is_some() {
+        tx.put(&row_key, &encode(claims), Bytes::new());
+    }
+    Ok(())
 }
 
 /// Deleting a key writes it three times.

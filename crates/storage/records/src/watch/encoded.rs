@@ -36,6 +36,16 @@ impl EncodedPage {
         self.count
     }
 
+    /// Keeps only the first so many events.
+    pub fn truncate(&mut self, count: usize) {
+        let mut end = 0;
+        self.count = self.count.min(count);
+        for _ in 0..self.count {
+            end += first_event_bytes(&self.events[end..]).expect("they have been counted");
+        }
+        self.events.truncate(end);
+    }
+
     /// At least its memory, and what [`PAGE_BYTES`](super::PAGE_BYTES) counts.
     pub fn weight(&self) -> usize {
         self.events.len() + self.count * size_of::<Event>()

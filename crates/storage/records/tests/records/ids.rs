@@ -506,13 +506,20 @@ fn a_leader_whose_clock_is_days_behind_takes_new_ids() {
     assert_eq!(outcomes[1999], Err(Rejection::TooManyIds));
 }
 
-/// What is open of K141.
+/// K141
 #[test]
-#[should_panic(expected = "a right clock's id was refused: Err(IdAhead)")]
 fn a_leader_whose_clock_is_years_behind_takes_new_ids() {
-    let mut rig = Rig::new(FOREVER);
-    let outcome = rig.send(put_made_at(rig.now + 1000 * 24 * HOUR));
-    assert!(outcome.is_ok(), "a right clock's id was refused: {outcome:?}");
+    let (mut rig, behind) = (Rig::new(FOREVER), 1000 * 24 * HOUR);
+    let limits = IdLimits { bytes: 64 << 10, ..IdLimits::default() };
+    rig.lead_with(
+        Records::new(FOREVER).with_id_limits(limits).with_id_clock(move |it| it + behind),
+    );
+    // Together they are more than there is room for.
+    for _ in 0..3 {
+        let ids = (0..1000).map(|it| put_made_at(rig.now + behind + Duration::from_millis(it)));
+        assert!(rig.execute(ids.collect()).iter().all(Result::is_ok));
+        rig.serve_for(12 * MINUTE);
+    }
 }
 
 /// K142
@@ -532,4 +539,20 @@ fn stray_ids_of_long_ago_do_not_close_the_gap_that_clocks_have_jumped_over() {
         rig.send(put_made_at(rig.now)).unwrap();
         rig.serve_for(MINUTE);
     }
+}
+
+/// What is open of K142.
+#[test]
+#[should_panic(expected = "a right clock's id was refused: Err(IdTooOld)")]
+fn clocks_that_all_jump_ahead_again_and_again_shut_nobody_out_once_they_are_right() {
+    let mut rig = Rig::new(FOREVER);
+    let truth = rig.now;
+    for days in [0, 1, 10, 100, 1000] {
+        rig.now = truth + days * 24 * HOUR;
+        rig.send(put_made_at(rig.now)).unwrap();
+        rig.serve_for(12 * MINUTE);
+    }
+    rig.now = truth + HOUR;
+    let outcome = rig.send(put_made_at(rig.now));
+    assert!(outcome.is_ok(), "a right clock's id was refused: {outcome:?}");
 }

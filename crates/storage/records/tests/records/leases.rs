@@ -23,7 +23,7 @@ fn command(call: Call) -> Bytes {
 }
 
 pub fn grant(id: i64, ttl: i64) -> Call {
-    Call::Grant { id, ttl, owner: "ward".into(), takes_any_id: false }
+    Call::Grant { id, ttl, owner: "ward".into(), takes_any_id: false, is_upgraded_everywhere: true }
 }
 
 pub fn revoke(id: i64, name: &str) -> Call {
@@ -330,4 +330,28 @@ fn a_copy_from_before_the_upgrade_leaves_no_key_to_a_later_lease() {
     rig.call(Call::Doubt { id: 1, revoker: Bytes::new() }).unwrap();
     tell(&mut rig, 9);
     assert!(!rig.has(0) && rig.has(9));
+}
+
+/// AP2. The copy is of a lease that 0.2.0 ended without it.
+#[test]
+fn a_copy_that_was_left_behind_before_the_upgrade_gives_no_key_to_a_later_lease() {
+    for is_upgraded_everywhere in [true, false] {
+        let (mut home, mut rig) = (Rig::new(FOREVER), Rig::of_shard(1));
+        rig.lead_with(Records::new(FOREVER).with_upgrade(|| false));
+        rig.call(Call::Copy { id: 1, left_ms: Some(60_000), grant: 0, ticket: 0 }).unwrap();
+        rig.write(leased("early", 1)).unwrap();
+        rig.begin_term(FOREVER);
+
+        let (owner, takes_any_id) = ("ward".into(), false);
+        let later = Call::Grant { id: 1, ttl: 60, owner, takes_any_id, is_upgraded_everywhere };
+        home.call(later).unwrap();
+        assert_eq!(rig.write(leased("late", 1)), Err(Rejection::LeaseNotCopied(1)));
+        rig.call(Call::Ask { id: 1 }).unwrap();
+        let ticket = rig.reader.applied().0 + 1;
+        let grant = home.call(Call::Share { id: 1, with: paxos::ShardId(1) }).unwrap().grant;
+        rig.call(Call::Copy { id: 1, left_ms: Some(60_000), grant, ticket }).unwrap();
+        rig.write(leased("late", 1)).unwrap();
+        // Otherwise the early key may have been put after that grant.
+        assert_eq!(rig.has("early"), !is_upgraded_everywhere);
+    }
 }

@@ -3,6 +3,7 @@
 mod audit_trail;
 mod backup_note;
 mod branches;
+mod claims;
 mod costs;
 mod counts;
 mod deletion;

@@ -5,11 +5,13 @@
 
 use std::num::NonZeroUsize;
 use std::path::{Component, Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use config::{Cluster, Node, Role};
 use dealing::ShardKey;
+use etcd_api::Clocks;
 use keeper_server::disk_key::Source;
 use keeper_server::shard_key::ShardMap;
 use records::{Records, Retention};
@@ -85,9 +87,9 @@ async fn play_role(cluster: Cluster, node: &Node, threads: usize, disk_key: Sour
             () = stop_request => Ok(()),
         },
         Role::Keeper => {
-            let shard_map = ShardMap::load(&cluster)?;
+            let (shard_map, clocks) = (ShardMap::load(&cluster)?, Arc::<Clocks>::default());
             let (keeper, opening) = tokio::select! {
-                prepared = prepare_keeper(cluster, node, disk_key, shard_map.key().cloned()) => prepared?,
+                prepared = prepare_keeper(cluster, node, disk_key, shard_map.key().cloned(), clocks.clone()) => prepared?,
                 () = &mut stop_request => return Ok(()),
             };
             tokio::spawn(stamp_at_the_upgrade(keeper.identity().clone(), node.clone()));
@@ -122,7 +124,7 @@ async fn play_role(cluster: Cluster, node: &Node, threads: usize, disk_key: Sour
             monitor::start(keeper.identity(), move || watched.status(), ask_shards);
             open_files::follow(keeper.identity(), threads);
             tokio::select! {
-                outcome = etcd_api::serve(keeper.clone(), shard_map, retired) => outcome,
+                outcome = etcd_api::serve(keeper.clone(), shard_map, clocks, retired) => outcome,
                 fault = keeper.stopped() => Err(fault),
             }
         }
@@ -155,6 +157,7 @@ async fn prepare_keeper(
     node: &Node,
     disk_key: Source,
     shard_key: Option<ShardKey>,
+    clocks: Arc<Clocks>,
 ) -> Result<(keeper_server::Host, impl Future<Output = Result<()>>)> {
     let has_branches = cluster.partitioning.has_branches();
     let records = move |identity: &net::Identity| {
@@ -162,9 +165,10 @@ async fn prepare_keeper(
         let is_upgraded = move || config::is_upgraded(upgraded.view().protocol());
         let trail = trail::Ledger::following(move || trail_retention(&audited))
             .with_upgrade(is_upgraded.clone());
-        let retention = move || retention(&identity);
+        let (retention, clocks) = (move || retention(&identity), clocks.clone());
         Records::following(retention)
             .with_upgrade(is_upgraded)
+            .with_id_clock(move |own| clocks.agreed(own))
             .with_trail(trail)
             .with_branches(has_branches)
             .with_shard_key(shard_key.clone())

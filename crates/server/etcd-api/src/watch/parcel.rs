@@ -1,0 +1,136 @@
+//! A [`Parcel`] is a page on its way to a client. Part of a response cannot be taken back, so a call
+//! that stalls would keep its pages' room from other calls.
+//!
+//! Instead its parcels are emptied, and each is read again once the client takes more. Only the very
+//! same bytes will do. If the history no longer gives them, the call is reset.
+
+use std::sync::{Arc, Weak};
+
+use bytes::{Buf, Bytes};
+use etcd_proto::{WatchCreateRequest, WatchResponse};
+use parking_lot::Mutex;
+use paxos::ShardId;
+use records::watch::EncodedPage;
+use tokio::sync::Notify;
+use xxhash_rust::xxh3::Xxh3Default;
+
+use super::source::{Page, Source};
+use crate::answer::SHORT_READ;
+use crate::connection::Connection;
+use crate::grpc::{self, Outgoing};
+use crate::pool::Grant;
+
+/// A response is cut into fragments of about this size, for a watch that asks for that.
+const FRAGMENT_BYTES: usize = 2 << 20;
+
+pub struct Parcel {
+    shard: ShardId,
+    /// As it was when the page was read.
+    watch: WatchCreateRequest,
+    rest: WatchResponse,
+    events: usize,
+    responses: usize,
+    contents: Mutex<Contents>,
+}
+
+enum Contents {
+    /// Each holds the page's room.
+    Responses(Vec<Bytes>),
+    Emptied {
+        hash: u128,
+    },
+}
+
+/// Those of one call.
+#[derive(Default)]
+pub struct Parcels(Mutex<Vec<Weak<Parcel>>>);
+
+impl Parcels {
+    /// A long page is never emptied, since it would have to wait for a lane again.
+    pub fn pack(&self, shard: ShardId, page: Page) -> Arc<Parcel> {
+        let Page { response, watch, room, is_long } = page;
+        let (rest, events) = (response.rest.clone(), response.event_count());
+        let made = into_responses(response, &watch, room);
+        let (responses, contents) = (made.len(), Mutex::new(Contents::Responses(made)));
+        let parcel = Arc::new(Parcel { shard, watch, rest, events, responses, contents });
+        let mut all = self.0.lock();
+        if all.len() == all.capacity() {
+            all.retain(|it| it.strong_count() > 0);
+        }
+        all.extend((!is_long).then(|| Arc::downgrade(&parcel)));
+        parcel
+    }
+
+    pub fn empty(&self) {
+        for parcel in self.0.lock().iter().filter_map(Weak::upgrade) {
+            let mut contents = parcel.contents.lock();
+            if let Contents::Responses(responses) = &*contents {
+                *contents = Contents::Emptied { hash: hash(responses) };
+            }
+        }
+    }
+}
+
+impl Parcel {
+    /// `None` if the call is over. It holds no response while it waits for the client.
+    pub async fn send(
+        &self,
+        connection: &Connection,
+        to: &mut Outgoing,
+        call_room: &Arc<Grant>,
+        may_stall: impl Fn() -> bool,
+        progress: &Notify,
+    ) -> Option<()> {
+        for number in 0..self.responses {
+            let mut unsent = None;
+            while unsent != Some(0) {
+                let capacity = to.await_capacity(unsent.unwrap_or(1), &may_stall).await?;
+                let Some(mut response) = self.response(number, connection).await else {
+                    to.reset();
+                    return None;
+                };
+                if let Some(unsent) = unsent {
+                    response.advance(response.len() - unsent);
+                    let part = response.split_to(capacity.min(unsent));
+                    to.send_part(grpc::holding(part, call_room.clone()))?;
+                } else {
+                    to.open_message(&connection.api.header(self.shard), &mut response)?;
+                }
+                unsent = Some(response.len());
+                progress.notify_one();
+            }
+        }
+        Some(())
+    }
+
+    async fn response(&self, number: usize, connection: &Connection) -> Option<Bytes> {
+        let wanted = match &*self.contents.lock() {
+            Contents::Responses(responses) => return Some(responses[number].clone()),
+            Contents::Emptied { hash } => *hash,
+        };
+        let Connection { api, quota, .. } = connection;
+        let room = vec![quota.pages.wait(SHORT_READ.response_bytes).await];
+        let source = Source { api, shard: self.shard, client: quota.client };
+        let mut page = source.page(&self.watch, quota, room).await.ok()?;
+        // There may be more by now.
+        page.response.truncate(self.events);
+        page.response.rest = self.rest.clone();
+        page.shrink_room();
+        let responses = into_responses(page.response, &self.watch, page.room);
+        let response = responses.get(number).filter(|_| hash(&responses) == wanted)?.clone();
+        *self.contents.lock() = Contents::Responses(responses);
+        Some(response)
+    }
+}
+
+fn into_responses(page: EncodedPage, watch: &WatchCreateRequest, room: Vec<Grant>) -> Vec<Bytes> {
+    let responses = page.into_responses(if watch.fragment { FRAGMENT_BYTES } else { usize::MAX });
+    let room = Arc::new(room);
+    responses.into_iter().map(|it| grpc::holding(it, room.clone())).collect()
+}
+
+fn hash(responses: &[Bytes]) -> u128 {
+    let mut hasher = Xxh3Default::new();
+    responses.iter().for_each(|it| hasher.update(it));
+    hasher.digest128()
+}

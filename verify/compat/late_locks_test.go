@@ -1,0 +1,115 @@
+// Steps of a Lock or Campaign that arrive after the call was given up.
+
+package compat
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	v3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
+
+	"blindlog/verify/cluster"
+)
+
+// Each step of a call at a standby takes this long, so that a cut can catch a chosen one.
+const lag = 400 * time.Millisecond
+
+// standbyAndOthers gives a client of a standby, and one of the other keepers.
+func standbyAndOthers(t *testing.T, c *cluster.Cluster) (standby cluster.Nodes, there, elsewhere *v3.Client) {
+	leader, err := c.Leader()
+	must(t, err)
+	standby = c.Keepers().Except(leader)[:1]
+	there, elsewhere = connect(t, c, standby...), connect(t, c, c.Keepers().Except(standby...)...)
+	await(t, there, v3.OpPut("other", ""), nil)
+	return standby, there, elsewhere
+}
+
+// TD3
+func TestACampaignThatWasGivenUpOverwritesNoProclamation(t *testing.T) {
+	c := cluster.ForTest(t, cluster.Options{})
+	c.CutsCatchLaggingBytes()
+	// The cut catches the first commit, and then the second, which only a call that finds the key makes.
+	for commit, name := range []string{"first", "second"} {
+		standby, there, elsewhere := standbyAndOthers(t, c)
+		lease := 1 + commit
+		grantAll(t, elsewhere, int64(lease))
+		if commit == 1 {
+			succeeds(t, begin(t, bounded(t), elsewhere, election+"Campaign", name, lease, "earlier"))
+		}
+		c.Lag(standby, c.Keepers(), lag)
+		impatient, giveUp := context.WithCancel(t.Context())
+		begin(t, impatient, there, election+"Campaign", name, lease, "old")
+		time.Sleep(time.Duration(commit)*lag + lag/2)
+		c.CutOneWay(standby, c.Keepers())
+		c.Lag(standby, c.Keepers(), 0)
+		giveUp()
+
+		session, err := concurrency.NewSession(elsewhere, concurrency.WithLease(v3.LeaseID(lease)))
+		must(t, err)
+		chief := concurrency.NewElection(session, name)
+		must(t, chief.Campaign(bounded(t), "won"))
+		must(t, chief.Proclaim(bounded(t), "new"))
+		c.Heal()
+		for range 10 {
+			await(t, there, v3.OpPut("other", ""), nil)
+			time.Sleep(lag / 4)
+		}
+		leader, err := chief.Leader(bounded(t))
+		if must(t, err); string(leader.Kvs[0].Value) != "new" {
+			t.Errorf("after a late %s commit, the leader's value is %q", name, leader.Kvs[0].Value)
+		}
+	}
+}
+
+func TestALockThatLeavesLateTakesNoLockFromGosMutex(t *testing.T) {
+	c := cluster.ForTest(t, cluster.Options{})
+	standby, there, elsewhere := standbyAndOthers(t, c)
+	grantAll(t, elsewhere, 1, 2)
+	succeeds(t, begin(t, bounded(t), elsewhere, lock+"Lock", "ward", 1))
+	impatient, giveUp := context.WithCancel(t.Context())
+	begin(t, impatient, there, lock+"Lock", "ward", 2)
+	awaitCount(t, there, "ward/", 2)
+	c.CutOneWay(standby, c.Keepers())
+	giveUp()
+	// The keeper refuses this by itself, and so has read the cancellation before it.
+	begin(t, bounded(t), there, election+"Resign")()
+
+	await(t, elsewhere, v3.OpDelete("ward/1"), nil)
+	session, err := concurrency.NewSession(elsewhere, concurrency.WithLease(2))
+	must(t, err)
+	mutex := concurrency.NewMutex(session, "ward")
+	must(t, mutex.Lock(bounded(t)))
+	c.Heal()
+	for ctx, trail := bounded(t), ""; !strings.Contains(trail, `"delete"`); must(t, ctx.Err()) {
+		trail, _ = c.Command("audit", "--prefix=ward/2")
+	}
+	held, err := elsewhere.Txn(bounded(t)).If(mutex.IsOwner()).Commit()
+	if must(t, err); !held.Succeeded {
+		t.Error("the Mutex has lost its key")
+	}
+}
+
+// TH4. With an id, taking a lock is a commit of its own. The cut catches it.
+func TestALockWithAnIDThatIsGivenUpAsItTakesTheLockHoldsNothing(t *testing.T) {
+	c := cluster.ForTest(t, cluster.Options{})
+	c.CutsCatchLaggingBytes()
+	standby, there, elsewhere := standbyAndOthers(t, c)
+	grantAll(t, elsewhere, 1)
+	c.Lag(standby, c.Keepers(), lag)
+	impatient, giveUp := context.WithCancel(underID(t.Context(), "lock"))
+	begin(t, impatient, there, lock+"Lock", "ward", 1)
+	awaitCount(t, elsewhere, "ward/", 1)
+	// It reads once before that.
+	time.Sleep(lag + lag/2)
+	c.CutOneWay(standby, c.Keepers())
+	c.Lag(standby, c.Keepers(), 0)
+	giveUp()
+	begin(t, bounded(t), there, election+"Resign")()
+	c.Heal()
+	awaitCount(t, elsewhere, "ward/", 0)
+	succeeds(t, begin(t, underID(bounded(t), "lock"), elsewhere, lock+"Lock", "ward", 1))
+	awaitCount(t, elsewhere, "ward/", 1)
+}

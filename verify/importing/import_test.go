@@ -108,7 +108,7 @@ func TestLeasesAndCompactionOnTheWayFromEtcdIntoShards(t *testing.T) {
 	oldest := fill(t, from.Client, 100)
 	compact(t, from, oldest)
 	newest := fill(t, from.Client, 1000)
-	from.importInto(t, c, "--drop-leases").awaitEnd(true, opened)
+	from.importInto(t, c, "--drop-leases", "--yes").awaitEnd(true, opened)
 	for patient := range 6 {
 		requireSameHistory(t, from.Client, ours, partition(patient), oldest, newest)
 	}
@@ -171,7 +171,7 @@ func TestEveryShardOfASourceThatSpreadsOnlyPatientsIsFound(t *testing.T) {
 		put(t, from.Client, partition(patient)+"name", "ada")
 	}
 	c, ours := startTarget(t, cluster.Options{AsInit: true, Shards: 2})
-	from.importInto(t, c).awaitEnd(true, opened)
+	from.importInto(t, c, "--yes").awaitEnd(true, opened)
 	requireSameRange(t, from.Client, ours, "", clientv3.WithSerializable())
 }
 

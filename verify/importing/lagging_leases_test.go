@@ -64,6 +64,6 @@ func TestLeasesAreListedByAMemberThatIsCurrent(t *testing.T) {
 	var lastToRead atomic.Value
 	member := func() string { return laggingMember(t, from.ActiveConnection(), &lastToRead) }
 	from.flags = []string{"--endpoints", member() + "," + member()}
-	from.importInto(t, c).awaitEnd(true, opened)
+	from.importInto(t, c, "--yes").awaitEnd(true, opened)
 	persist(t, func(ctx context.Context) error { _, err := ours.KeepAliveOnce(ctx, lease.ID); return err })
 }

@@ -25,7 +25,7 @@ func TestLeasesComeAlongFromEtcd(t *testing.T) {
 	unused, held, revoked := grant(3000, "lock"), grant(3600, "lock"), grant(3600, "gone")
 	_, err := from.Revoke(bounded(t), revoked)
 	must(t, err)
-	from.importInto(t, c).awaitEnd(true, opened)
+	from.importInto(t, c, "--yes").awaitEnd(true, opened)
 	persist(t, func(ctx context.Context) error {
 		if all, err := ours.Leases(ctx); err != nil || len(all.Leases) != 2 || all.Leases[0].ID != unused {
 			return errors.Join(err, errors.New("the leases are not the source's"))

@@ -2,6 +2,7 @@ package importing
 
 import (
 	"context"
+	"io"
 	"syscall"
 	"testing"
 
@@ -17,7 +18,7 @@ func TestAnImportThatOpenedOnlyOneShardIsCompleted(t *testing.T) {
 	from := startEtcd(t)
 	fill(t, from.Client, 100)
 	c, ours := openOneShard(t, from, revision(t, from.Client))
-	from.importInto(t, c).awaitEnd(true, opened)
+	from.importInto(t, c, "--yes").awaitEnd(true, opened)
 	requireSameRange(t, from.Client, ours, "", clientv3.WithSerializable())
 }
 
@@ -76,4 +77,19 @@ func field(message []byte, wanted protowire.Number) []byte {
 		message = message[length:]
 	}
 	return nil
+}
+
+// K111. A source that is idle at night has not been stopped.
+func TestWithNobodyToAskTheNewClusterStaysClosed(t *testing.T) {
+	t.Parallel()
+	from := startEtcd(t)
+	put(t, from.Client, "key", "early")
+	c, ours := startTarget(t, cluster.Options{})
+	unasked := from.importInto(t, c)
+	must(t, unasked.stdin.(io.Closer).Close())
+	unasked.awaitEnd(false, "stays closed")
+	requireClosed(t, ours)
+	put(t, from.Client, "key", "late")
+	from.importInto(t, c, "--yes").awaitEnd(true, opened)
+	requireSameRange(t, from.Client, ours, "")
 }

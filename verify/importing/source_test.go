@@ -19,7 +19,7 @@ func TestTheSourceIsOnlyRead(t *testing.T) {
 		return status.RaftIndex
 	}
 	before := entries()
-	from.importInto(t, c).awaitEnd(true, opened)
+	from.importInto(t, c, "--yes").awaitEnd(true, opened)
 	if after := entries(); after != before {
 		t.Fatalf("the source's log grew from %d entries to %d", before, after)
 	}

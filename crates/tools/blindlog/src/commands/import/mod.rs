@@ -45,7 +45,7 @@ pub struct Args {
     /// Do not ask: switch over as soon as the source has had no write for three seconds
     #[arg(long, short)]
     yes: bool,
-    /// Wait to be told to switch over, even with no terminal and a source that is not changing
+    /// Keep following the source if there is no input to answer from, until a run with --yes takes over
     #[arg(long, conflicts_with = "yes")]
     follow: bool,
     /// Remove what an unfinished import or restore has loaded, and open the cluster, empty
@@ -96,9 +96,7 @@ pub async fn run(args: Args) -> Result<()> {
         Some(copied) => copied,
         None => {
             let has_shards = at_first.len() > 1;
-            import
-                .fill_and_open(has_shards, SwitchOver::new(args.yes, args.follow, at_first))
-                .await?
+            import.fill_and_open(has_shards, SwitchOver::new(args.yes, args.follow)).await?
         }
     };
     // An operator may well stop the source at once.

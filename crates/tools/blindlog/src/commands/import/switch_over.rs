@@ -1,10 +1,10 @@
 //! Decides when the new cluster opens. A write that the source takes after that is not copied.
 
 use std::collections::BTreeMap;
-use std::io::{IsTerminal, stdin};
+use std::io::stdin;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tokio::task::{JoinHandle, spawn_blocking};
 use transfer::Source;
 
@@ -21,17 +21,17 @@ pub type Revisions = BTreeMap<u64, i64>;
 
 pub struct SwitchOver {
     is_allowed: bool,
-    /// A source that is still at these has been stopped: the operator has said so, or there is nobody to
-    /// ask and it has not changed in the whole run.
+    /// Whether to go on following if no answer can come.
+    follows: bool,
+    /// A source that is still at these has been stopped, as the operator has said.
     stopped_at: Option<Revisions>,
     /// Reads stdin until `yes` or its end. It outlives an attempt that is given up.
     answer: Option<JoinHandle<bool>>,
 }
 
 impl SwitchOver {
-    pub fn new(is_allowed: bool, must_ask: bool, at_first: Revisions) -> Self {
-        let stopped_at = Some(at_first).filter(|_| !must_ask && !stdin().is_terminal());
-        Self { is_allowed, stopped_at, answer: None }
+    pub fn new(is_allowed: bool, follows: bool) -> Self {
+        Self { is_allowed, follows, stopped_at: None, answer: None }
     }
 
     /// Whether it is sure to ask the operator, given where the source stands `now`.
@@ -71,6 +71,11 @@ impl SwitchOver {
         let has_agreed = self.answer.get_or_insert_with(|| spawn_blocking(read)).await?;
         self.answer = None;
         if !has_agreed {
+            ensure!(
+                self.follows,
+                "the copy is complete, but nobody said that the source has been stopped, so the new \
+                 cluster stays closed. Run this again with --yes once it has, or with --follow until then"
+            );
             std::future::pending::<()>().await;
         }
         Ok(())

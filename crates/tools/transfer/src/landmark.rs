@@ -5,8 +5,10 @@
 //! lacks. It may show fewer, since an erasure takes changes out of its history.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::pin::pin;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
+use futures_util::{Stream, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -86,11 +88,13 @@ impl Source {
     /// it has compacted show nothing either way.
     pub async fn check_history(&self, landmark: &Landmark) -> Result<()> {
         if !landmark.revisions.is_empty() {
-            for change in self.replay(landmark.base(), landmark.revision).await? {
-                ensure!(
-                    !changes_a_record(&change) || landmark.has(&change),
-                    OtherHistory(change.mod_revision)
-                );
+            let mut replay = pin!(self.replay(landmark.base(), landmark.revision));
+            while let Some(changes) = replay.try_next().await? {
+                if let Some(other) =
+                    changes.iter().find(|it| changes_a_record(it) && !landmark.has(it))
+                {
+                    bail!(OtherHistory(other.mod_revision));
+                }
             }
         }
         Ok(())
@@ -98,7 +102,7 @@ impl Source {
 
     /// The changes of which the source would make its landmark at `revision` now.
     pub async fn last_changes(&self, revision: i64) -> Result<Vec<KeyValue>> {
-        self.replay((revision - REVISIONS_MAX as i64).max(1), revision).await
+        last_of(self.replay((revision - REVISIONS_MAX as i64).max(1), revision)).await
     }
 
     /// Of [one shard](Source::of_shard). It leaves out loaded history, which has only some revisions.
@@ -106,23 +110,43 @@ impl Source {
         let mut landmark = Landmark::from(revision);
         let after = self.loaded_revision().await?.max(revision - REVISIONS_MAX as i64);
         if after < revision {
-            landmark.pass(&self.replay(after, revision).await?);
+            landmark.pass(&last_of(self.replay(after, revision)).await?);
         }
         Ok(landmark)
     }
 
     /// The changes after one revision and up to another, as far as the source still keeps them.
-    async fn replay(&self, mut after: i64, last: i64) -> Result<Vec<KeyValue>> {
-        ensure!(self.revision().await? >= last, OtherHistory(last));
-        loop {
-            match self.span(after, last, usize::MAX).await {
-                Err(error) if is_compacted(&error) => {
-                    after = self.oldest_revision().await?.max(after + 1)
+    /// They come in whole revisions, a few megabytes at a time.
+    fn replay(&self, mut after: i64, last: i64) -> impl Stream<Item = Result<Vec<KeyValue>>> {
+        async_stream::try_stream! {
+            let is_reached = self.revision().await? >= last;
+            is_reached.then_some(()).ok_or(OtherHistory(last))?;
+            while after < last {
+                match self.span(after, last, BYTES_MAX).await {
+                    Err(error) if is_compacted(&error) => {
+                        after = self.oldest_revision().await?.max(after + 1)
+                    }
+                    span => for batch in span? {
+                        after = batch.changes.last().map_or(last, |it| it.mod_revision);
+                        yield batch.changes;
+                    },
                 }
-                span => return Ok(span?.into_iter().flat_map(|it| it.changes).collect()),
             }
         }
     }
+}
+
+/// As many of the last revisions as a landmark's bytes allow.
+async fn last_of(changes: impl Stream<Item = Result<Vec<KeyValue>>>) -> Result<Vec<KeyValue>> {
+    let (mut changes, mut revisions, mut bytes) = (pin!(changes), VecDeque::new(), 0);
+    while let Some(more) = changes.try_next().await? {
+        bytes += bytes_of(&more);
+        revisions.extend(more.chunk_by(|a, b| a.mod_revision == b.mod_revision).map(<[_]>::to_vec));
+        while let Some(first) = revisions.pop_front_if(|it| bytes - bytes_of(&*it) >= BYTES_MAX) {
+            bytes -= bytes_of(&first);
+        }
+    }
+    Ok(revisions.into_iter().flatten().collect())
 }
 
 impl std::fmt::Display for OtherHistory {
@@ -150,6 +174,18 @@ mod tests {
 
     fn put(mod_revision: i64, key: usize) -> KeyValue {
         KeyValue { key: key.to_string().into(), mod_revision, version: 1, ..Default::default() }
+    }
+
+    #[tokio::test]
+    async fn a_replay_holds_only_what_a_landmark_takes() {
+        let value = bytes::Bytes::from(vec![0; BYTES_MAX / 4]);
+        let large = |revision| vec![KeyValue { value: value.clone(), ..put(revision, 0) }];
+        let all = Vec::from_iter((2..=100).map(large));
+        let held =
+            last_of(futures_util::stream::iter(all.clone().into_iter().map(Ok))).await.unwrap();
+        let mut landmark = Landmark::from(1);
+        landmark.pass(&all[90..].concat());
+        assert!(held.iter().map(|it| it.mod_revision).eq(landmark.base() + 1..=100));
     }
 
     #[test]

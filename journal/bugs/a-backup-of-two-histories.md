@@ -6,6 +6,7 @@
 
 **Cause.** Only the log's id and the revision were checked, and both survive that.
 
-**Fix.** The backup keeps the landmark that `import` uses, and checks it at each start and after each broken watch. That shows nothing once those revisions are compacted, so shards also count the notes that backups send, and the count must not go back.
+**Fix.** The backup keeps the landmark that `import` uses, and checks it at each start and after each broken watch. That shows nothing once those revisions are compacted, so shards also count each backup's notes, and the count must not go back. A first fix had one count for all backups, which a second backup could make up.
 
-**Test.** `TestAClusterThatWasPutBackFromImagesIsRefused`. **Cost.** Each run reads up to 200 revisions of each shard again, and an entry with changes grows by about 1 KB a shard. Notes are counted from `upgrade` on.
+**Test.** `TestAClusterThatWasPutBackFromImagesIsRefused`, `another_backup_changes_neither_the_count_nor_the_end_of_this_one`. **Cost.** Each run reads up to 200 revisions of each shard again, and an entry with changes grows by about 1 KB a shard. Notes are counted from `upgrade` on, in a row of 60 bytes for each backup.
+Images from the two seconds between a follower's notes show only by the landmark, so not once that is compacted.

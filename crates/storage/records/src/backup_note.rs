@@ -1,4 +1,5 @@
 //! Remembers how far the newest backup reaches, so that any keeper can tell when it has gone stale.
+//! Once upgraded, each backup also has a row of its own, so that no other can hide that it has gone back.
 
 use bytes::Bytes;
 use etcd_proto::{BackupNote, LoadResponse};
@@ -11,7 +12,8 @@ use crate::{Failure, Rejection, rejection};
 /// Opens the command, and is the row's key.
 pub(crate) const BACKUP: u8 = b'n';
 
-/// It changes no record and takes no revision. The reply holds a [`LoadResponse`].
+/// It changes no record and takes no revision. The reply holds a [`LoadResponse`], with that
+/// backup's own last note if there is one.
 pub fn note_backup(note: &BackupNote, to: &mut Vec<u8>) {
     to.push(BACKUP);
     note.encode_raw(to);
@@ -26,17 +28,28 @@ pub(crate) fn execute(
     let news = BackupNote::decode(command.slice(1..)).or(Err(Rejection::Malformed))?;
     let mut note = backup_note(tx)?;
     let log_id = if note.log_id == 0 { news.log_id } else { note.log_id };
-    let count = note.count + u64::from(is_upgraded && news.through_ms != 0);
-    let next = BackupNote { log_id, count, ..if news.through_ms == 0 { note } else { news } };
+    let next = BackupNote { log_id, count: 0, ..if news.through_ms == 0 { note } else { news } };
     if next != note && !tx.is_held() {
         note = next;
         tx.put(&[BACKUP], &note.encode_to_vec(), Bytes::new());
+    }
+    // A salvaged store still has the rows of the lost cluster, under another id.
+    let key = [&[BACKUP][..], &log_id.to_be_bytes(), &news.backup_id.to_be_bytes()].concat();
+    let own = tx.get(&key)?.map(|row| decode(Some(row))).transpose()?;
+    if is_upgraded && news.through_ms != 0 && !tx.is_held() {
+        note.count = own.map_or(0, |it| it.count) + 1;
+        tx.put(&key, &note.encode_to_vec(), Bytes::new());
+    } else {
+        note = own.unwrap_or(note);
     }
     Ok(rejection::accept(&LoadResponse { backup: Some(note), ..Default::default() }))
 }
 
 /// All zero if no backup has ever begun.
 pub fn backup_note(view: &impl View) -> Result<BackupNote, Error> {
-    let row = view.get(&[BACKUP])?;
+    decode(view.get(&[BACKUP])?)
+}
+
+fn decode(row: Option<Row>) -> Result<BackupNote, Error> {
     BackupNote::decode(row.as_ref().map_or(&[][..], Row::head)).map_err(|_| inconsistent())
 }

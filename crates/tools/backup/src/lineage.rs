@@ -3,7 +3,7 @@
 //! | a shard that was | shows it by |
 //! |---|---|
 //! | emptied | another id of its log |
-//! | put back from images | a lower count of backups' notes, or other changes at the [`Landmark`] |
+//! | put back from images | a lower count of this backup's notes, or other changes at the [`Landmark`] |
 
 use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

@@ -54,7 +54,8 @@ impl Plan {
     pub async fn check_end(&self) -> Result<()> {
         let shards =
             self.destination.iter().flat_map(|it| &it.shards).filter(|_| self.limit.is_none());
-        let notes = try_join_all(shards.map(|it| it.note_backup(BackupNote::default()))).await?;
+        let question = BackupNote { backup_id: self.newest.backup_id(), ..Default::default() };
+        let notes = try_join_all(shards.map(|it| it.note_backup(question))).await?;
         // A writer may have gone on since the plan was made.
         if let Some(noted) = self.newest.noted_end(&notes).filter(|&it| it > self.end())
             && Some(noted) > self.archive.newest().await?.spans.end()

@@ -136,6 +136,24 @@ func TestAnOldBackupRestoresACluster(t *testing.T) {
 	c.checkLease(client)
 }
 
+func TestAClusterThatCannotInheritErasuresIsNotFilled(t *testing.T) {
+	old := unpack(t, "testdata/695f1ae6/features.tar.xz")
+	// The same nodes begin again, empty and under the protocol of 0.2.0.
+	old.must(old.Wipe(Nodes...))
+	old.must(Shell(`rm -rf "$1"/admin/begun "$1"/machines/*/begun`, old.Dir))
+	old.serve(Nodes...)
+	restore := append([]string{"restore"}, old.Backup("--from")...)
+	if err := old.Administer(restore...); err == nil || !strings.Contains(err.Error(), "nothing was changed") {
+		t.Fatalf("a restore before the upgrade: %v", err)
+	}
+	if found := old.values(); len(found) > 0 {
+		t.Fatalf("it has loaded %v", found)
+	}
+	old.must(old.Administer("fetch"))
+	old.upgrade()
+	old.must(old.Administer(restore...))
+}
+
 func TestAnOldErasureStillHolds(t *testing.T) {
 	beforeAndAfterTheUpgrade(t, "features", func(c *trial, client *clientv3.Client) {
 		c.must(c.Wipe(Keepers...))

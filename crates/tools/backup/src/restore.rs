@@ -9,6 +9,7 @@ use bytes::Bytes;
 use bytesize::ByteSize;
 use config::Cluster;
 use futures_util::TryStreamExt;
+use keeper_server::admin;
 use transfer::{KeyValue, Load, Phase, Target, bytes_of, one_by_one, read_ahead, unused_revision};
 
 use crate::{Plan, Say};
@@ -17,6 +18,7 @@ const ORIGIN: &str = "restore of backup";
 /// Small packs are loaded together, up to this size.
 const BATCH_BYTES: usize = 16 << 20;
 const BATCHES_AT_ONCE: usize = 12;
+const FETCH_PATIENCE: Duration = Duration::from_secs(10);
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Returns the number of records, and the revision from which every shard goes on.
@@ -24,6 +26,7 @@ pub async fn restore_all(plan: &mut Plan, cluster: &Cluster, say: Say) -> Result
     let (target, origin) = (Target::connect(cluster)?, origin(plan));
     if !target.finish_opening(&origin).await? {
         open_other_restore(&target).await?;
+        check_protocol(plan, cluster).await?;
         clear_other_restore(&target, &origin, say).await?;
         let mut load = target.begin(&origin).await?;
         // Otherwise an earlier run has set them all.
@@ -47,6 +50,21 @@ pub async fn restore_all(plan: &mut Plan, cluster: &Cluster, say: Say) -> Result
     }
     let states = target.states().await?;
     Ok((states.iter().map(|it| it.records).sum(), states[0].revision))
+}
+
+/// Release 0.2.0 can neither inherit erasures nor read the audit trail of an upgraded cluster.
+async fn check_protocol(plan: &Plan, cluster: &Cluster) -> Result<()> {
+    let is_upgraded = |it: &Cluster| config::is_upgraded(it.protocol);
+    let was_upgraded = plan.old_cluster(cluster, drop).await?.as_ref().is_some_and(is_upgraded);
+    if !is_upgraded(cluster) && (was_upgraded || plan.erasures.in_all_shards().next().is_some()) {
+        let committed = admin::fetch(cluster, FETCH_PATIENCE).await?;
+        ensure!(
+            is_upgraded(&Cluster::parse(&committed.text, cluster.path())?),
+            "nothing was changed: the backup has erasures, or is of an upgraded cluster, and this one \
+             has the protocol of release 0.2.0; run `blindlog upgrade` first"
+        );
+    }
+    Ok(())
 }
 
 /// Two tries with the same origin load the same rows.

@@ -3,13 +3,16 @@ package backup
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"blindlog/verify/cluster"
 )
 
-// K163, open. The place has had a backup with this key, so its name is no slip.
+// K163. The place has had a backup with this key, so its name is no slip.
 func TestAFollowerWaitsForAPlaceThatIsAwayAtItsStart(t *testing.T) {
 	t.Parallel()
 	s, v, disk := startSite(t, cluster.Options{}), newVault(t), t.TempDir()
@@ -30,4 +33,35 @@ func TestAFollowerWaitsForAPlaceThatIsAwayAtItsStart(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// K163. The name of such a place may be a slip.
+func TestAFollowerDoesNotWaitForAPlaceThatItHasNeverHad(t *testing.T) {
+	t.Parallel()
+	s, v := startSite(t, cluster.Options{}), newVault(t)
+	must(t, os.Symlink(v.place+".away", v.place))
+	v.backUp(s, "--follow").fails("cannot create")
+}
+
+// K163
+func TestAFollowerThatIsStoppedInALaterCopyCatchesUp(t *testing.T) {
+	t.Parallel()
+	s, v := startSite(t, cluster.Options{}), newVault(t)
+	s.admit(0, 100)
+	v.backUp(s).succeeds(upToDate)
+	s.admit(100, 101)
+	entries := func() int { found, _ := filepath.Glob(v.place + "/entries/*/*"); return len(found) }
+	before, follower := entries(), v.backUp(s, "--follow", "--full")
+	for entries() == before && follower.ended.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	signalled := time.Now()
+	must(t, follower.Process.Signal(syscall.SIGTERM))
+	<-follower.ended.Done()
+	// It has five seconds to catch up, and says so if a crowded machine took them.
+	if time.Since(signalled) >= 5*time.Second {
+		follower = v.backUp(s)
+	}
+	follower.succeeds(upToDate)
+	v.verify().succeeds("1010 records")
 }

@@ -298,7 +298,12 @@ impl Entry {
 
     /// Whether the newest generation can restore all that was acknowledged before `time`.
     pub(crate) fn has_reached(&self, time: Time) -> bool {
-        self.is_generation_whole() && self.spans.is_open && self.spans.end() >= Some(time)
+        self.is_generation_whole() && self.covers(time)
+    }
+
+    /// Whether it restores that time, if only by an earlier generation.
+    pub(crate) fn covers(&self, time: Time) -> bool {
+        self.spans.is_open && self.spans.end() >= Some(time)
     }
 
     /// Gives up the generations that no time from `cutoff` on needs. Returns whether there were any.

@@ -50,7 +50,7 @@ pub use prefix::Reversal;
 pub use restore::restore_all;
 pub use time::Time;
 pub use verify::{Verified, verify};
-pub use writer::{Options, back_up};
+pub use writer::{Options, back_up, open_for_writing};
 
 use tokio_util::task::AbortOnDropHandle;
 

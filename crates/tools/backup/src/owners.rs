@@ -1,6 +1,7 @@
 //! Clusters may share a key, and a provider could then put one's backup in the place of another's.
 //! So a file beside the key has a line for each backup: the cluster's id, and the place.
 
+use std::collections::BTreeSet;
 use std::fs::{self, OpenOptions};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -21,21 +22,33 @@ impl Owners {
     }
 
     pub fn add(&self, cluster: ClusterId) -> Result<()> {
-        if self.read()?.contains(&cluster.to_string()) {
+        let mut lines = String::new();
+        for name in BTreeSet::from([self.name()?, self.name_as_given()?]) {
+            if !self.read(&name)?.contains(&cluster.to_string()) {
+                lines += &format!("{cluster} {name}\n");
+            }
+        }
+        if lines.is_empty() {
             return Ok(());
         }
-        let line = format!("{cluster} {}\n", self.name()?);
         let append = || {
             let mut file = OpenOptions::new().create(true).append(true).open(&self.file)?;
-            file.write_all(line.as_bytes())?;
+            file.write_all(lines.as_bytes())?;
             file.sync_all()
         };
         append().with_context(|| format!("cannot write {}", self.file.display()))
     }
 
+    /// Whether a backup of `cluster` has been written there, so that the place's name is no slip.
+    pub fn has_served(&self, cluster: ClusterId) -> bool {
+        let mut owners =
+            [self.name_as_given(), self.name()].into_iter().flatten().flat_map(|it| self.read(&it));
+        owners.any(|it| it.contains(&cluster.to_string()))
+    }
+
     /// A place that the file does not name may hold any cluster's.
     pub fn check(&self, found: ClusterId) -> Result<()> {
-        let owners = self.read()?;
+        let owners = self.read(&self.name()?)?;
         ensure!(
             owners.is_empty() || owners.contains(&found.to_string()),
             "{} holds a backup of cluster {found}, but {} says that it is the place of {}. If you moved \
@@ -47,14 +60,21 @@ impl Owners {
         Ok(())
     }
 
-    fn read(&self) -> Result<Vec<String>> {
+    fn read(&self, name: &str) -> Result<Vec<String>> {
         let text = match fs::read_to_string(&self.file) {
             Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
             text => text.with_context(|| format!("cannot read {}", self.file.display()))?,
         };
         let lines = text.lines().filter_map(|it| it.trim().split_once(' '));
-        let name = self.name()?;
         Ok(lines.filter(|it| it.1 == name).map(|it| it.0.to_owned()).collect())
+    }
+
+    /// A link cannot be followed while its folder is away.
+    fn name_as_given(&self) -> Result<String> {
+        match &self.place {
+            Place::Folder(folder) => Ok(format!("{:?}", std::path::absolute(folder)?)),
+            Place::S3 { .. } => self.name(),
+        }
     }
 
     /// A folder must exist by now.

@@ -21,6 +21,10 @@ pub enum Place {
     S3 { bucket: String, prefix: String },
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("cannot create {0}")]
+pub struct NoFolder(String);
+
 impl Place {
     pub(crate) fn connect(&self) -> Result<Arc<dyn ObjectStore>> {
         match self {
@@ -55,8 +59,7 @@ impl Place {
     /// Makes the folder if need be, and refuses a key file that would travel with it.
     pub(crate) fn prepare(&self, key_file: &Path) -> Result<()> {
         let Self::Folder(folder) = self else { return Ok(()) };
-        folders::create(folder, folders::ORDINARY)
-            .with_context(|| format!("cannot create {self}"))?;
+        folders::create(folder, folders::ORDINARY).with_context(|| NoFolder(self.to_string()))?;
         let key_file = std::path::absolute(key_file)?;
         let real = key_file.ancestors().find_map(|it| it.canonicalize().ok()).unwrap_or_default();
         ensure!(

@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,8 +26,9 @@ use crate::entry::Id;
 use crate::follower::{Follower, Loaded, Step};
 use crate::lineage::Lineage;
 use crate::notes::Notifier;
+use crate::place::NoFolder;
 use crate::prune::prune;
-use crate::{Archive, Entry, Owners, Refusal, Say, Spans, Time, spawn};
+use crate::{Archive, Entry, Owners, Place, Refusal, Say, Spans, Time, spawn};
 
 const ENTRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Without new packs, every second entry is left out.
@@ -107,6 +109,32 @@ enum Turn {
     Damaged(Error),
 }
 
+/// As [`Archive::open_or_begin`], but a follower waits for a folder that is away or has no room.
+pub async fn open_for_writing(
+    cluster: &Cluster,
+    place: Place,
+    key_file: &Path,
+    options: &Options,
+) -> Result<Archive> {
+    loop {
+        match Archive::open_or_begin(place.clone(), key_file, options.say).await {
+            Err(error) if error.is::<NoFolder>() && options.waits_after(&error, cluster.id) => {
+                (options.say)(format!("Trying again: {error:#}"));
+                sleep(RETRY_PAUSE).await;
+            }
+            opened => return opened,
+        }
+    }
+}
+
+impl Options {
+    /// In a place that has never had this backup, a failure may come of a mistake in the command.
+    /// There a follower waits only for room.
+    fn waits_after(&self, error: &Error, cluster: ClusterId) -> bool {
+        self.follows && (is_lack_of_room(error) || self.owners.has_served(cluster))
+    }
+}
+
 /// Returns the bytes that it stored, and what the backup can then restore.
 pub async fn back_up(
     cluster: &Cluster,
@@ -149,21 +177,21 @@ pub async fn back_up(
 const INTERRUPTED: &str = "interrupted before the backup was up to date; run it again to go on";
 
 impl Writer {
-    /// Once it is following, it outlasts any outage of the cluster or of the place. Until then a
-    /// failure may come of a mistake in the command, so it waits only for room.
+    /// A follower outlasts any outage of the cluster or of the place.
     async fn persist(&mut self) -> Result<()> {
         loop {
             let Err(error) = self.run().await else { return Ok(()) };
             if error.is::<OtherHistory>() {
                 return Err(error.context(Refusal::OtherCluster(self.archive.place.to_string())));
             }
-            let may_pass = self.stored.borrow().is_some() || is_lack_of_room(&error);
+            let may_pass = self.options.follows && self.stored.borrow().is_some()
+                || self.options.waits_after(&error, ClusterId(self.cluster));
             // In an outage, a place may call any object missing, or give another in its stead.
             let is_final = matches!(
                 error.downcast_ref(),
                 Some(Refusal::OtherWriter(_) | Refusal::OtherCluster(_))
             );
-            if !(self.options.follows && may_pass) || is_final || self.stop.is_cancelled() {
+            if !may_pass || is_final || self.stop.is_cancelled() {
                 return Err(error);
             }
             (self.options.say)(format!("Trying again: {error:#}"));
@@ -328,7 +356,12 @@ impl Writer {
         let mut stopped = pin!(flushed.then(|()| sleep(CATCH_UP_TIME)));
         let mut goal = (!self.options.follows).then_some(self.began);
         let (mut check, mut committed) = (self.check_after(Duration::ZERO), Instant::now());
-        while !goal.is_some_and(|goal| self.draft.has_reached(goal)) {
+        // A follower that is stopped in a later full copy catches up all the same, by the one before.
+        let follows = self.options.follows;
+        let has_reached = |draft: &Entry, time| {
+            if follows { draft.covers(time) } else { draft.has_reached(time) }
+        };
+        while !goal.is_some_and(|goal| has_reached(&self.draft, goal)) {
             tokio::select! {
                 Some((shard, step)) = taken.recv() => {
                     match step {
@@ -362,7 +395,7 @@ impl Writer {
                     let is_behind = transfer::is_compacted(&error) || error.is::<Loaded>();
                     return if is_behind { Ok(Turn::Behind(shard)) } else { Err(error) };
                 }
-                () = &mut stopping => match self.draft.has_reached(self.began) {
+                () = &mut stopping => match follows && self.draft.covers(Time::default()) || self.draft.has_reached(self.began) {
                     true => goal = Some(self.clock.tick().next()),
                     false => return Ok(Turn::Interrupted),
                 },
@@ -370,6 +403,9 @@ impl Writer {
             }
         }
         drop((followers, check));
+        if !self.draft.is_generation_whole() {
+            say("The new full copy is unfinished. The next run goes on with it.".into());
+        }
         if let Err(error) = self.config.fetch().await {
             say(format!(
                 "The backup's cluster.toml may be older than the committed one: {error:#}."

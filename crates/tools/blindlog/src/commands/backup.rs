@@ -63,7 +63,6 @@ pub async fn run(args: Args) -> Result<()> {
         return Ok(());
     }
     let cluster = Cluster::load(&args.config.context("--config is missing")?)?;
-    let archive = Archive::open_or_begin(args.to, &args.key_file, say).await?;
     let usual = if args.follow { FOLLOWING_STALE_AFTER } else { STALE_AFTER };
     let options = Options {
         follows: args.follow,
@@ -73,6 +72,7 @@ pub async fn run(args: Args) -> Result<()> {
         owners,
         say,
     };
+    let archive = backup::open_for_writing(&cluster, args.to, &args.key_file, &options).await?;
     let (bytes, spans) =
         backup::back_up(&cluster, archive, options, signals::stop_request()?).await?;
     say(format!("The backup is up to date, after storing {}.\n{spans}", ByteSize(bytes)));

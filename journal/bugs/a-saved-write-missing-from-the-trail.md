@@ -1,19 +1,23 @@
-# A crash drops saved writes from the audit trail (K109a, open)
+# A crash dropped saved writes from the audit trail (K109a)
 
 **Who found it.** An independent check of the admitted limits.
 
-**How it shows.** A keeper answers a put, and is killed within four seconds. The record is saved, and the trail does not say who wrote it. [The gap is marked](a-crash-without-a-mark.md).
+**How it showed.** A keeper answered a put, and was killed within four seconds. The record was saved, and the trail did not say who wrote it.
 
-**Cause.** A write's event waits in the memory of the keeper that took it, as a read's does.
+**Cause.** A write's event waited in the memory of the keeper that took it, as a read's does.
 
-**No fix has been built yet.** These were weighed:
+**Fix.** The keeper sends the event with the command. If the command changes anything, the leader adds the event to a queue of rows in the same slot, and says so in its reply. The keeper then
+leaves the call out of its own pages. Every four seconds, or for `audit` and `backup`, a keeper makes pages of the queue, and one command puts them in its place.
+A keeper that gets no reply records the call as `unknown` too. Both events have one time and serial number, and `audit` prints the one that knows more. It takes effect at `upgrade`.
 
-| option | verdict |
+| rejected | why |
 |---|---|
 | Answer once the event's page is stored | Every write takes two commits, and one that is saved but not answered is still missing. |
 | Keep the events in a file of the keeper | Without a sync they go with the power, and in any case with the disk. |
-| Put the caller in the write's own slot | Sound. It needs a new form of command, adds an estimated 50 to 100 bytes to each write's header, and work to the executor. |
+| Keep the queued event only until the keeper's own page covers it | That page goes to any shard, so it takes a second protocol to release the event. |
+| Make the pages in the executor | Deflating takes tens of microseconds for each client, and every write would wait. |
 
-With the last, the leader would keep those entries until the keeper's own page covers them, and make a page of any that are left, so that each call still shows once.
+**Tests.** `TestAWriteThatWasSavedJustBeforeACrashIsInTheTrail`, `TestASavedWriteThatWasGivenUpIsInTheTrailOnce`, and those of `records/witnesses.rs`. The campaign's checker now excuses no saved put.
 
-**Test.** `TestAWriteThatWasSavedJustBeforeACrashIsInTheTrail`, expected to fail. It uses a run's second call, since the first is now stored before it is answered.
+**Cost.** About 60 bytes and the key in each write's header, and two bytes in its page. Writes have pages of their own in each shard, so a light load fills the trail up to twice as fast.
+If half a million other lines lie between the two events of a call, `audit` prints both. Changes of the cluster itself, such as `Configure`, are no commands of the record store, and still wait in memory.

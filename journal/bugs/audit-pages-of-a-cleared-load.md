@@ -1,12 +1,12 @@
-# The audit pages of an interrupted restore stay (K164, open)
+# The audit pages of an interrupted restore stayed (K164)
 
 **Who found it.** A drill of the runbook, and an independent check of the backups.
 
-**How it shows.** A restore that is interrupted in its last phase, and run again, stores those pages twice. They take room, and searches drop the twins.
-If it is abandoned instead, they stay in the cluster's trail, even if they are another cluster's. No record is affected.
+**How it showed.** A restore that was interrupted in its last phase, and run again, stored those pages twice. If it was abandoned instead, they stayed in the cluster's trail, even if they were another cluster's.
 
-**Cause.** Loaded pages join the same chain of hashes as the cluster's own, so clearing a load cannot take them out.
+**Cause.** Loaded pages joined the same chain as the cluster's own, so clearing a load could not take them out.
 
-**Fix.** None was tried. They would have to be staged outside the chain until the finish, as inherited erasures are.
+**Fix.** They have [chains of their own](a-flood-that-emptied-the-trail.md), which name the run of the restore. Once a later run brings pages, or the load is cleared, searches pass over them and housekeeping drops them.
+A seal that is made during a load leaves them out. It takes effect at `upgrade`.
 
-**Test.** `clearing_a_load_removes_its_audit_pages`, which is expected to fail.
+**Test.** `the_audit_pages_of_a_load_that_is_repeated_or_cleared_go`. **Cost.** 27 bytes for each restored page.

@@ -91,7 +91,7 @@ func TestTheTrailSaysWhoDidWhat(t *testing.T) {
 		}
 		return lines
 	}
-	expect(`Range read p/8/ ok Erase administer p/8/ ok`, "--client=client", "--prefix=p/")
+	expect(`Erase administer p/8/ ok`, "--client=client", "--prefix=p/")
 	lines := expect(`Put write p/7/a ok Put read p/8/\xff ok Put write p/8/\xff ok Range read p/ p/7/a ok Range read p/ ok `+
 		`Txn read p/7/a compare-failed Txn delete p/7/c compare-failed Range read q/1 denied Range read p/7/a failed Watch watch p/8/ ok`, "--user", user)
 	if all := lines[4]; all.Client != "ward" || all.Certificate == "" || all.User != user || all.Count != 2 || all.Revision != 3 {

@@ -56,16 +56,22 @@ func TestPlantedTrails(t *testing.T) {
 		"a resent put twice":     {Trail{Accesses: []Access{first, first, look, second}, HasResends: true}, accepted},
 		"a read twice":           {Trail{Accesses: []Access{first, look, look, second}, HasResends: true}, "too much"},
 		"no read":                {Trail{Accesses: []Access{first, second}}, "no crash followed"},
-		"a wrong revision":       {Trail{Accesses: []Access{first, look, written(4)}}, "no crash followed"},
-		"cut short by a crash":   {Trail{Accesses: []Access{first}, Starts: late}, accepted},
-		"a gap before the crash": {Trail{Accesses: []Access{first, second}, Starts: late}, "has the later"},
-		"a gap at the crash":     {Trail{Accesses: []Access{look, second}, Starts: early}, accepted},
+		"a wrong revision":       {Trail{Accesses: []Access{first, look, written(4)}}, "saved write"},
+		"a read lost in a crash": {Trail{Accesses: []Access{first, second}, Starts: late}, accepted},
+		"a put lost in a crash":  {Trail{Accesses: []Access{first, look}, Starts: late}, "saved write"},
 		"a gap after the crash":  {Trail{Accesses: []Access{first, second}, Starts: early}, "no crash followed"},
 	} {
 		planted.trail.Until = time.Hour
 		if err := CheckTrail(operations, planted.trail); !strings.Contains(fmt.Sprint(err), planted.verdict) {
 			t.Errorf("%s: the verdict should be %q, and is %v", name, planted.verdict, err)
 		}
+	}
+}
+
+func TestACrashExcusesNoReadBeforeOneThatItKept(t *testing.T) {
+	trail := Trail{Accesses: []Access{{Revision: 3}}, Starts: map[int][]time.Duration{0: {50}}, Until: time.Hour}
+	if err := CheckTrail(inTurn(read(2), read(3)), trail); !strings.Contains(fmt.Sprint(err), "has the later") {
+		t.Errorf("the verdict is %v", err)
 	}
 }
 

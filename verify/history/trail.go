@@ -27,7 +27,7 @@ type Trail struct {
 }
 
 // CheckTrail requires each answered put and read once, and none that no client can have made. A
-// server may have lost its last calls before its next start.
+// server may have lost its last reads and resends before its next start, but no put that it saved.
 func CheckTrail(operations []Operation, trail Trail) error {
 	recorded, answered := map[Access]int{}, map[Access]int{}
 	for _, access := range trail.Accesses {
@@ -48,9 +48,11 @@ func CheckTrail(operations []Operation, trail Trail) error {
 			}
 		}
 	}
+	atAnyServer := map[Access]bool{}
 	for access, count := range recorded {
 		anywhere, anytime := access, access
 		anywhere.Server, anytime.Revision = 0, 0
+		atAnyServer[anywhere] = true
 		if extra := count - answered[access]; extra > 0 && !resent[anywhere] {
 			isDoubled := access.IsPut && count > 1
 			if unanswered[anytime] -= extra; unanswered[anytime] < 0 || isDoubled {
@@ -71,10 +73,15 @@ func CheckTrail(operations []Operation, trail Trail) error {
 		returnedIn, _ := slices.BinarySearch(starts, o.Returned)
 		during := run{o.Server, returnedIn}
 		for _, access := range o.accesses() {
+			anywhere := access
+			anywhere.Server = 0
+			if access.IsPut && recorded[access] == 0 && !(trail.HasResends && atAnyServer[anywhere]) {
+				return fmt.Errorf("the trail lacks the saved write %v", o)
+			}
 			// Equal reads cannot be told apart, so if only some are there, none counts as lost or kept.
 			switch lost, hasLost := firstLost[during]; {
 			case recorded[access] >= answered[access]:
-				if o.Sent > lastKept[during].Sent {
+				if !access.IsPut && o.Sent > lastKept[during].Sent {
 					lastKept[during] = o
 				}
 			case sentIn == len(starts):

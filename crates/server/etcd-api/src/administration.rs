@@ -39,12 +39,20 @@ impl Api {
 
 impl Administration<'_> {
     /// `encode` appends a command of the record store.
-    pub async fn execute(self, encode: impl Fn(&mut Vec<u8>)) -> Result<Answer, Status> {
+    pub async fn execute(
+        self,
+        witness: &trail::Witness,
+        encode: impl Fn(&mut Vec<u8>),
+    ) -> Result<Answer, Status> {
         let Self { api, shard, mut permit, quota } = self;
         loop {
-            let command = Command::new(quota.client, permit.version, &encode);
+            let command = Command::new(quota.client, permit.version, |to| {
+                witness.encode(to);
+                encode(to);
+            });
             if let Ok(reply) = api.host.execute(shard, &command).await.map_err(errors::refused)? {
-                let reply = records::decode_reply(reply).ok_or_else(errors::unknown_outcome)?;
+                let reply = records::decode_reply(witness.open(reply))
+                    .ok_or_else(errors::unknown_outcome)?;
                 let response = reply.map_err(errors::rejected)?;
                 return Ok(Answer { shard, response, room: None });
             }

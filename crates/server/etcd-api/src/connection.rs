@@ -12,7 +12,7 @@ use reactors::Place;
 use records::Request::{Compact, DeleteRange, Put, Range, Txn};
 use tokio::time::{Instant, sleep};
 use tonic::{Code, Status};
-use trail::{Action, Keys, Touch};
+use trail::{Action, Keys, Touch, Witness};
 
 use crate::answer::Answer;
 use crate::audit::{self, User};
@@ -323,7 +323,9 @@ impl Connection {
         let ids = audit::unless_failed(ids.map_err(errors::rejected), &mut entry)?;
         // Kept as it came: decoded, a nested transaction is thirty times the size.
         let read = is_read.then_some(message);
-        let terms = Terms { deadline: metadata.deadline, ids: &ids, shard: metadata.shard };
+        let witness = &if is_read { Witness::default() } else { self.witness(&mut entry) };
+        let terms =
+            Terms { deadline: metadata.deadline, ids: &ids, shard: metadata.shard, witness };
         let mut answer = api.kv(request, permit, quota, terms, meter).await;
         let Some(read) = read else {
             entry.end(audit::ending_of_kv(method, &answer));
@@ -363,7 +365,7 @@ impl Connection {
         let audit = |keys: Option<Keys>| {
             self.audit(&method, user, keys.map(|it| Touch::new(Action::Administer, it)))
         };
-        let entry = match question {
+        let mut entry = match question {
             Question::Erase => {
                 let request: etcd_proto::EraseRequest = decode(message.clone())?;
                 Some(audit(Some(Keys::under(&request.prefix))))
@@ -380,7 +382,8 @@ impl Connection {
             },
             _ => None,
         };
-        let answer = self.answer_question(question, message, metadata).await;
+        let witness = entry.as_mut().map(|it| self.witness(it)).unwrap_or_default();
+        let answer = self.answer_question(question, message, metadata, witness).await;
         let Some(mut entry) = entry else { return self.audit_denial(&method, user, answer) };
         entry.end(audit::ending(&answer));
         answer
@@ -391,6 +394,7 @@ impl Connection {
         question: Question,
         message: Bytes,
         metadata @ Metadata { user, .. }: &Metadata,
+        witness: Witness,
     ) -> Result<Answer, Status> {
         let Self { api, caller, quota, .. } = &**self;
         match question {
@@ -403,15 +407,15 @@ impl Connection {
                 let alarms = api.alarm(decode(message)?, quota).await;
                 api.gate.check_again(caller, Need::Admission).and(alarms)
             }
-            Question::Lease(method) => self.lease(method, message, metadata).await,
+            Question::Lease(method) => self.lease(method, message, metadata, witness).await,
             Question::Load => {
                 let request: etcd_proto::LoadRequest = decode(message)?;
-                api.administer(request.shard, caller, quota).await?.load(request).await
+                api.administer(request.shard, caller, quota).await?.load(request, &witness).await
             }
             Question::Erase => {
                 let request: etcd_proto::EraseRequest = decode(message)?;
                 let shard = api.administer(request.shard, caller, quota).await?;
-                shard.execute(|to| records::erase_command(&request, to)).await
+                shard.execute(&witness, |to| records::erase_command(&request, to)).await
             }
             Question::Flush => self.flush_trail().await,
             Question::Search => self.search_trail(decode(message)?, user).await,

@@ -146,6 +146,7 @@ impl Api {
         loop {
             let seal = |request: Request| {
                 Command::on_connection(quota.number, quota.client, permit.version, |body| {
+                    terms.witness.encode(body);
                     ids.first().inspect(|id| id.encode(body));
                     records::guard(&is_unmarked, body);
                     // It is seldom needed again, and so is not kept in memory twice.
@@ -167,7 +168,8 @@ impl Api {
                 .importer
                 .offer(bytes, terms.deadline, has_begun, execute)
                 .await
-                .map_err(errors::refused)?;
+                .map_err(errors::refused)?
+                .map(|reply| terms.witness.open(reply));
             let to_mark = written.as_ref().ok().and_then(|reply| records::puts_to_mark(reply));
             let outcome = match written {
                 Ok(_) if to_mark.is_some() => None,

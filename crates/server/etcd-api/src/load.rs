@@ -11,14 +11,20 @@ use crate::answer::{Answer, CHUNK};
 use crate::errors;
 
 impl Administration<'_> {
-    pub async fn load(self, request: LoadRequest) -> Result<Answer, Status> {
+    pub async fn load(
+        self,
+        request: LoadRequest,
+        witness: &trail::Witness,
+    ) -> Result<Answer, Status> {
         match &request.step {
             Some(Step::Records(it) | Step::Changes(it)) if !self.holds_all(it) => {
                 Err(errors::rejected(Rejection::SpansShards))
             }
             Some(Step::Read(range)) => self.read_loaded(range.clone()).await,
-            Some(Step::Backup(note)) => self.execute(|to| records::note_backup(note, to)).await,
-            _ => self.execute(|to| records::load_command(&request, to)).await,
+            Some(Step::Backup(note)) => {
+                self.execute(witness, |to| records::note_backup(note, to)).await
+            }
+            _ => self.execute(witness, |to| records::load_command(&request, to)).await,
         }
     }
 

@@ -31,6 +31,7 @@ pub struct Terms<'a> {
     /// From [`Metadata::request_ids`].
     pub ids: &'a [RequestId],
     pub shard: NamedShard,
+    pub witness: &'a trail::Witness,
 }
 
 /// The one shard whose keys a request or watch is to concern, as the call names it.

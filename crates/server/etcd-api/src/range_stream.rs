@@ -87,7 +87,12 @@ impl Connection {
         meter: &mut meters::Request,
     ) -> Result<Option<()>, Status> {
         let Self { api, caller, quota, .. } = self;
-        let terms = Terms { deadline: None, ids: &[], shard: NamedShard::of(call.headers()) };
+        let terms = Terms {
+            deadline: None,
+            ids: &[],
+            shard: NamedShard::of(call.headers()),
+            witness: &trail::Witness::default(),
+        };
         let user = User::of(call.headers());
         let (message, _memory) = self.receive(call, crate::grpc::MESSAGE_BYTES_MAX).await?;
         let range: RangeRequest = decode(message)?;

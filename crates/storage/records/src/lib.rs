@@ -7,6 +7,7 @@
 //!
 //! This is trusted code: it sees keys and values. It trusts the store, and no request.
 
+mod audit;
 mod backup_note;
 mod branch;
 mod choice;
@@ -45,6 +46,7 @@ use dealing::ShardKey;
 use parking_lot::Mutex;
 use prost::Message;
 use store::{KEY_WORK, Lack, Meter, Metered, Progress, StateMachine, Transaction, View};
+use trail::Outcome;
 
 pub use backup_note::{backup_note, note_backup};
 pub use branch::{
@@ -71,6 +73,7 @@ pub use shard_key::shard_key;
 pub use sweep::Retention;
 pub use validate::WRITE_BYTES_MAX;
 
+use audit::Witnessed;
 use ids::Ids;
 use leases::{LeaseClock, Leasing};
 use range::Reading;
@@ -162,8 +165,13 @@ impl Records {
         self
     }
 
-    fn execute_now(&self, command: Bytes, tx: &mut Transaction) -> Result<Bytes, store::Error> {
-        rejection::into_reply(self.try_execute(command, tx).inspect_err(|_| tx.discard()))
+    fn execute_now(
+        &self,
+        command: Bytes,
+        call: &Witnessed,
+        tx: &mut Transaction,
+    ) -> Result<Bytes, store::Error> {
+        rejection::into_reply(self.try_execute(command, call, tx).inspect_err(|_| tx.discard()))
     }
 
     fn load(&self, command: Bytes, tx: &mut Transaction) -> Result<Bytes, Failure> {
@@ -215,7 +223,12 @@ impl Records {
         Ok(())
     }
 
-    fn try_execute(&self, mut command: Bytes, tx: &mut Transaction) -> Result<Bytes, Failure> {
+    fn try_execute(
+        &self,
+        mut command: Bytes,
+        call: &Witnessed,
+        tx: &mut Transaction,
+    ) -> Result<Bytes, Failure> {
         // These two are only ever sent for a put.
         if tx.is_held() && matches!(command.first(), Some(&(branch::BRANCH | branch::FIND_BELOW))) {
             return Err(Rejection::NoSpace.into());
@@ -233,25 +246,20 @@ impl Records {
         if command.first() == Some(&salvage::GO_ON) {
             return salvage::execute(&command, tx);
         }
-        if command.first() == Some(&trail::APPEND) {
-            let reply = self.trail.append(&command, tx)?.then(|| rejection::accept(&()));
-            return Ok(reply.ok_or(Rejection::Malformed)?);
-        }
-        if command.first() == Some(&trail::GIVE_UP) {
-            trail::Ledger::give_up(&command, tx)?;
-            return Ok(rejection::accept(&()));
+        if audit::is_command(&command) {
+            return audit::execute(&command, &self.trail, tx);
         }
         if command.first() == Some(&erasure::ERASE) {
-            return erasure::execute(command, tx);
+            return call.passing(erasure::execute(command, tx)?, tx);
         }
         if command.first() == Some(&load::LOAD) {
-            return self.load(command, tx);
+            return call.passing(self.load(command, tx)?, tx);
         }
         if command.first() == Some(&deletion::DELETION) {
             return deletion::finish(&command, tx);
         }
         if command.first() == Some(&leases::LEASE) {
-            return self.leasing(tx).execute(&command);
+            return call.passing(self.leasing(tx).execute(&command)?, tx);
         }
         let is_unmarked = branch::take_guard(&mut command)?;
         let response_bytes = ResponseLimit::of(&command)?.bytes();
@@ -270,6 +278,7 @@ impl Records {
         writing.sealed_from = sealed_from;
         writing.is_upgraded = &*self.is_upgraded;
         writing.put_keys = is_unmarked.as_ref().map(|_| Default::default());
+        let mut outcome = Outcome::Ok;
         let reply = match &request {
             Request::Range(range) => rejection::accept_encoded(&writing.range(range)?),
             Request::Put(put) => rejection::accept(&writing.put(put)?),
@@ -280,12 +289,20 @@ impl Records {
                 match writing.delete_range(delete, deletion::KEYS_AT_ONCE) {
                     Err(Failure::Rejected(Rejection::TooManyKeys)) => {
                         tx.discard();
-                        return deletion::begin(delete, tx);
+                        let begun = deletion::begin(delete, tx)?;
+                        call.note(Outcome::Ok, None, tx)?;
+                        return Ok(begun);
                     }
                     response => rejection::accept_encoded(&response?),
                 }
             }
-            Request::Txn(txn) => rejection::accept(&writing.txn(txn)?),
+            Request::Txn(txn) => {
+                let response = writing.txn(txn)?;
+                if !response.succeeded {
+                    outcome = Outcome::CompareFailed;
+                }
+                rejection::accept(&response)
+            }
             Request::Compact(compact) => rejection::accept(&writing.compact(compact)?),
         };
         if let Some((is_unmarked, put)) = is_unmarked.zip(writing.put_keys.take())
@@ -294,11 +311,12 @@ impl Records {
             tx.discard();
             return Ok(reply);
         }
-        let is_first = writing.makes_first_revision();
+        let (is_first, revision) = (writing.makes_first_revision(), writing.counters.revision);
         self.pace.count(writing.finish());
         if let Some(key) = self.shard_key.as_ref().filter(|_| is_first) {
             shard_key::save(key, tx);
         }
+        call.note(outcome, Some(revision), tx)?;
         if !tx.fits() && !request.put_keys().is_empty() {
             return Err(Rejection::NoSpace.into());
         }
@@ -309,11 +327,15 @@ impl Records {
 impl StateMachine for Records {
     /// `command` comes from [`Request::encode`], and the reply goes to [`decode_reply`].
     fn execute(&self, mut command: Bytes, tx: &mut Transaction) -> Result<Bytes, store::Error> {
-        tx.gathering(|tx| match RequestId::take(&mut command) {
-            Ok(None) => self.execute_now(command, tx),
-            Ok(Some(id)) => self.ids.once(&id, command, tx, |it, tx| self.execute_now(it, tx)),
+        let call = &Witnessed::take(&mut command);
+        let reply = tx.gathering(|tx| match RequestId::take(&mut command) {
+            Ok(None) => self.execute_now(command, call, tx),
+            Ok(Some(id)) => {
+                self.ids.once(&id, command, tx, |it, tx| self.execute_now(it, call, tx))
+            }
             Err(rejection) => Ok(rejection::reject(rejection)),
-        })
+        });
+        Ok(call.reply(reply?))
     }
 
     fn visit_values(&self, command: &Bytes, visit: &mut dyn FnMut(dealing::Sealed)) {
@@ -336,7 +358,7 @@ impl StateMachine for Records {
         }
         // A transaction tends to compare the very key that it then writes.
         keys.dedup();
-        tx.prefetch(&[rows::COUNTERS, rows::CLOCK, erasure::QUEUE])?;
+        tx.prefetch(&[rows::COUNTERS, rows::CLOCK, erasure::QUEUE, trail::QUEUE])?;
         Latest::prefetch(tx, keys.iter())?;
         self.upcoming.read_ahead(tx)
     }

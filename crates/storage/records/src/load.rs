@@ -137,7 +137,7 @@ impl Loading<'_> {
                 if it.pages.len() <= LOAD_ROWS_MAX =>
             {
                 for page in it.pages {
-                    if !self.trail.append(&page, self.tx)? {
+                    if !self.trail.append(&page, run, self.tx)? {
                         return Err(Rejection::Malformed.into());
                     }
                 }
@@ -152,6 +152,7 @@ impl Loading<'_> {
             (Step::Clear(_), Phase::Records | Phase::Changes) => {
                 let swept = Stamp { revision: i64::MAX, change: 0 };
                 self.counters = Counters { is_loading: true, swept, ..Counters::FIRST };
+                self.trail.clear_load(self.tx)?;
                 self.state.set_phase(Phase::Clearing);
             }
             (Step::Clear(_), Phase::Clearing) if self.state.erasures > 0 => {

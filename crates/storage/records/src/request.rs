@@ -158,6 +158,7 @@ impl Request {
 
     /// Keys and values are slices of `command`, so sealed ones stay sealed.
     pub(crate) fn parse(mut command: Bytes) -> Result<(Self, SealedFrom), Rejection> {
+        trail::Witness::take(&mut command);
         crate::RequestId::take(&mut command)?;
         crate::branch::take_guard(&mut command)?;
         ResponseLimit::of(&command)?;

@@ -2,7 +2,7 @@
 //!
 //! | row key     | head         | body      |
 //! |-------------|--------------|-----------|
-//! | `a`, `A`, `o`, `O`, and more | the audit [trail] | |
+//! | `a`, `A`, `o`, `O`, `w`, and more | the audit [trail] | |
 //! | `b` + partition |          |           |
 //! | `c`         | [`Counters`] |           |
 //! | `e`, and more | [erasures](crate::erasure) | |

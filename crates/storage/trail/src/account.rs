@@ -1,22 +1,39 @@
-//! An [`Account`] lists the pages that one client has filled, so that a full trail takes the room
-//! from the client that has the most of it.
+//! An [`Account`] lists one chain of pages. A full trail takes the room from the largest, and that
+//! chain loses its oldest pages without a break in any other.
 //!
-//! | row key                | head        |
-//! |------------------------|-------------|
-//! | `o` + name             | [`Account`] |
-//! | `O` + its place + name | [`Owned`]   |
+//! | row key                 | head        |
+//! |-------------------------|-------------|
+//! | `o` + owner             | [`Account`] |
+//! | `O` + its place + owner | [`Listed`]  |
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use store::{Result, Row, Transaction, View};
+use store::{Footprint, Result, Row, Transaction, View};
 
 use crate::encode;
-use crate::ledger::{decode, row_key};
+use crate::ledger::{Link, decode, row_key};
 
 const ACCOUNT: u8 = b'o';
-const OWNED: u8 = b'O';
+const LISTED: u8 = b'O';
+
+/// A client's pages from this size on have an account of their own, so that its flood does not take
+/// its earlier calls along.
+const LARGE_BYTES_MIN: usize = 512;
+
+/// Whose account it is.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Owner {
+    Seals,
+    Client {
+        /// Empty for keepers, and for pages that several clients share.
+        name: String,
+        is_large: bool,
+        /// The run of the restore that brought the pages, or zero.
+        load: u64,
+    },
+}
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Account {
@@ -24,69 +41,103 @@ pub struct Account {
     first: u64,
     end: u64,
     pub bytes: u64,
-    /// Its pages with lower numbers have lost their events.
-    pub emptied_before: u64,
+    /// The number of the oldest of them.
+    oldest_whole: u64,
+    /// The last page that has lost its events. Its head stays to say so.
+    pub emptied: Option<u64>,
+    /// The number and the link of its newest page.
+    pub last: Option<(u64, Link)>,
 }
 
+pub type Accounts = BTreeMap<Owner, Account>;
+
 #[derive(Serialize, Deserialize)]
-struct Owned {
+struct Listed {
     number: u64,
     bytes: u64,
 }
 
+impl Owner {
+    pub fn of(page: &[u8], load: u64) -> Self {
+        let name = crate::page::client_of(page).unwrap_or_default().to_owned();
+        Self::Client { name, is_large: page.len() >= LARGE_BYTES_MIN, load }
+    }
+
+    pub fn name(&self) -> &str {
+        if let Self::Client { name, .. } = self { name } else { "" }
+    }
+
+    pub fn load(&self) -> u64 {
+        if let Self::Client { load, .. } = self { *load } else { 0 }
+    }
+
+    pub fn key(&self) -> Vec<u8> {
+        encode(&(ACCOUNT, self))
+    }
+
+    fn key_at(&self, place: u64) -> Vec<u8> {
+        [row_key(LISTED, place), encode(self)].concat()
+    }
+}
+
 impl Account {
-    pub fn of(view: &impl View, name: &[u8]) -> Result<Self> {
-        Self::in_row(view.get(&key_of(name))?)
-    }
-
-    /// The bytes of each name.
-    pub fn sizes(view: &impl View) -> Result<BTreeMap<Bytes, u64>> {
-        let size = |(key, row): (Bytes, Row)| Ok((key.slice(1..), Self::in_row(Some(row))?.bytes));
-        view.scan(&[ACCOUNT], Some(&[ACCOUNT + 1])).map(|found| found.and_then(size)).collect()
-    }
-
-    pub fn add_page(tx: &mut Transaction, name: &[u8], number: u64, bytes: u64) -> Result<()> {
-        let account = Self::in_row(tx.get_uncharged(&key_of(name))?)?;
-        tx.put(&owned_key(name, account.end), &encode(&Owned { number, bytes }), Bytes::new());
-        Self { end: account.end + 1, bytes: account.bytes + bytes, ..account }.save(tx, name);
-        Ok(())
-    }
-
-    /// Takes its oldest page off the list, and returns that page's number.
-    pub fn take_page(tx: &mut Transaction, name: &[u8]) -> Result<u64> {
-        let Self { first, end, bytes, .. } = Self::of(tx, name)?;
-        let page: Owned = decode(tx.get(&owned_key(name, first))?.as_ref())?;
-        tx.delete(&owned_key(name, first));
-        Self { first: first + 1, end, bytes: bytes - page.bytes, emptied_before: page.number + 1 }
-            .save(tx, name);
-        Ok(page.number)
-    }
-
-    /// Its page `number`, whole or emptied, is the trail's oldest and is being dropped.
-    pub fn forget_page(tx: &mut Transaction, name: &[u8], number: u64) -> Result<()> {
-        if Self::of(tx, name)?.emptied_before <= number {
-            Self::take_page(tx, name)?;
-        }
-        let account = Self::of(tx, name)?;
-        if account.first == account.end && account.emptied_before == number + 1 {
-            tx.delete(&key_of(name));
-        }
-        Ok(())
-    }
-
-    fn in_row(row: Option<Row>) -> Result<Self> {
+    pub fn in_row(row: Option<Row>) -> Result<Self> {
         if row.is_some() { decode(row.as_ref()) } else { Ok(Self::default()) }
     }
 
-    fn save(&self, tx: &mut Transaction, name: &[u8]) {
-        tx.put(&key_of(name), &encode(self), Bytes::new());
+    pub fn all(view: &impl View) -> Result<Accounts> {
+        let account = |(key, row): (Bytes, Row)| {
+            let owner = postcard::from_bytes(&key[1..]).map_err(|_| crate::ledger::malformed())?;
+            Ok((owner, Self::in_row(Some(row))?))
+        };
+        view.scan(&[ACCOUNT], Some(&[ACCOUNT + 1])).map(|found| found.and_then(account)).collect()
     }
-}
 
-fn key_of(name: &[u8]) -> Vec<u8> {
-    [&[ACCOUNT], name].concat()
-}
+    /// The number of its oldest page, whole or not.
+    pub fn oldest(&self) -> Option<u64> {
+        self.emptied.or((self.first < self.end).then_some(self.oldest_whole))
+    }
 
-fn owned_key(name: &[u8], place: u64) -> Vec<u8> {
-    [&row_key(OWNED, place), name].concat()
+    /// Returns what the page takes with its row in the list.
+    pub fn add_page(
+        &mut self,
+        tx: &mut Transaction,
+        owner: &Owner,
+        (number, link): (u64, Link),
+        page_bytes: u64,
+    ) -> u64 {
+        let (key, head) = (owner.key_at(self.end), encode(&Listed { number, bytes: page_bytes }));
+        let listed = tx.replace(&key, Footprint::default(), &head, Bytes::new());
+        if self.first == self.end {
+            self.oldest_whole = number;
+        }
+        let bytes = page_bytes + listed.bytes() as u64;
+        (self.end, self.bytes, self.last) =
+            (self.end + 1, self.bytes + bytes, Some((number, link)));
+        bytes
+    }
+
+    /// Takes its oldest whole page off the list. Returns that page's number, and what the list has shrunk.
+    pub fn take_page(&mut self, tx: &mut Transaction, owner: &Owner) -> Result<(u64, u64)> {
+        let key = owner.key_at(self.first);
+        let row = tx.get_uncharged(&key)?;
+        let Listed { number, bytes } = decode(row.as_ref())?;
+        let listed = row.map(|it| it.footprint(&key)).unwrap_or_default();
+        tx.remove(&key, listed);
+        self.first += 1;
+        self.bytes -= bytes + listed.bytes() as u64;
+        if self.first < self.end {
+            let next = tx.get_uncharged(&owner.key_at(self.first))?;
+            self.oldest_whole = decode::<Listed>(next.as_ref())?.number;
+        }
+        Ok((number, listed.bytes() as u64))
+    }
+
+    /// One without pages is deleted.
+    pub fn save(&self, tx: &mut Transaction, owner: &Owner) {
+        match self.oldest() {
+            Some(_) => tx.put(&owner.key(), &encode(self), Bytes::new()),
+            None => tx.delete(&owner.key()),
+        }
+    }
 }

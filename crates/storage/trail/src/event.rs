@@ -33,10 +33,19 @@ pub struct Ending<'a> {
     pub outcome: Outcome,
     /// Of the answer, or zero.
     pub revision: i64,
-    /// How many records a range returned.
-    pub records: Option<u64>,
-    /// The greatest of their keys, if a limit cut the range short.
+    pub tally: Tally,
+    /// The greatest key that was returned, if a limit cut the range short.
     pub last_key: Option<&'a [u8]>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub enum Tally {
+    #[default]
+    None,
+    /// How many records a range returned.
+    Count(u64),
+    /// Tells apart a keeper's [witnessed](crate::Witness) calls of one millisecond. Since protocol 13.
+    Serial(u16),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -119,6 +128,14 @@ impl<'a> Event<'a> {
     }
 }
 
+impl<'a> Call<'a> {
+    /// For keys that are known only from the answer.
+    pub fn touching(self, action: Action, keys: &'a [bytes::Bytes]) -> Self {
+        let touches = keys.iter().map(|key| Touch::new(action, Keys::of(key, &[]))).collect();
+        Self { touches, ..self }
+    }
+}
+
 impl<'a> Ending<'a> {
     pub fn of(outcome: Outcome) -> Self {
         Self { outcome, ..Self::default() }
@@ -126,6 +143,12 @@ impl<'a> Ending<'a> {
 
     pub fn cut_at(self, last_key: &'a [u8]) -> Self {
         Self { last_key: Some(last_key).filter(|it| it.len() <= KEY_BYTES_MAX), ..self }
+    }
+}
+
+impl Tally {
+    pub fn count(self) -> Option<u64> {
+        if let Self::Count(count) = self { Some(count) } else { None }
     }
 }
 

@@ -6,10 +6,9 @@
 //! | `a` + number | [`Head`]   | the page   |
 //! | `A` + number |            | its filter |
 //!
-//! Each head has the digests of its page and of the head before it, so the last vouches for them all.
-//! A large page with one client's calls is that client's, whose name follows its head. When the trail is
-//! too large, the client with the largest [`Account`] has its oldest page emptied. The head stays
-//! in the chain. If more than that belongs to no client, the oldest page of all is dropped.
+//! Each head has the digests of its page and of the head before it in its chain, so the last vouches
+//! for them all. Pages from before the upgrade form one chain. Each later one has an [`Owner`], with a
+//! chain and an [`Account`] of its own. A page of [`Sealed`] vouches for all those chains at once.
 //! Pages age by the time for which leaders have served, so no wrong clock shortens their life.
 
 use std::time::Duration;
@@ -21,15 +20,18 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use store::{Error, Footprint, Lack, Result, Row, Snapshot, Transaction, View};
 
-use crate::account::Account;
+use crate::account::{Account, Owner};
 use crate::encode;
-use crate::page::{Digest, Label, digest_of, owner_of};
+use crate::page::{Digest, Label, digest_of};
+use crate::room::Shrinking;
 
 /// Opens the command, and the key of a page's row.
 pub const APPEND: u8 = b'a';
 pub const FILTER: u8 = b'A';
 /// Opens another command.
 pub const GIVE_UP: u8 = b'A';
+/// Opens a third.
+pub const SEAL: u8 = b'o';
 pub const EXTENT: &[u8] = &[APPEND];
 
 /// A value is dealt afresh only by `redeal`. So the small pages of a small trail stay in their headers,
@@ -53,15 +55,40 @@ pub struct Retention {
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Extent {
-    /// The numbers of the pages that are kept.
+    /// The numbers of the pages that are kept lie between these.
     pub first: u64,
     pub end: u64,
     pub bytes: u64,
-    /// These three are the last page's.
+    /// Of the last page without an owner.
     pub link: Link,
+    /// These two are the last page's.
     pub newest_ms: u64,
     served_ms: u64,
+    /// It follows the rest, once a page has an owner.
+    #[serde(skip)]
+    pub chains: Chains,
 }
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Chains {
+    /// The number of the first page that had an owner.
+    begun_at: Option<u64>,
+    /// The run of the restore whose pages count, or zero.
+    load: u64,
+    /// Whether some of another run may be left.
+    pub has_strays: bool,
+}
+
+/// Follows the head of a page that has an owner.
+#[derive(Serialize, Deserialize)]
+pub struct Owned {
+    pub owner: Owner,
+    /// The number of the page before it in its chain.
+    pub previous: Option<u64>,
+}
+
+/// The number and the link of each chain's newest page.
+pub type Sealed = Vec<(Owner, (u64, Link))>;
 
 #[derive(Serialize, Deserialize)]
 pub struct Head {
@@ -127,38 +154,111 @@ impl Ledger {
     }
 
     /// `command` comes from [`Page::command`](crate::Page::command). Returns false if it does not.
-    pub fn append(&self, command: &Bytes, tx: &mut Transaction) -> Result<bool> {
+    /// `load` is the run of the restore that brings it, or zero. An earlier run's pages then go.
+    pub fn append(&self, command: &Bytes, load: u64, tx: &mut Transaction) -> Result<bool> {
         let Ok(((_, label, filter), page @ [_, ..])) =
             postcard::take_from_bytes::<(u8, Label, &[u8])>(command)
         else {
             return Ok(false);
         };
-        if tx.low_on_space() || tx.is_held() {
+        if tx.low_on_space() {
             return Err(Error::Refused(Lack::Space));
         }
         let mut extent = Extent::of(tx.get_uncharged(EXTENT)?)?;
+        // An earlier leader may have heard of the upgrade sooner than this one.
+        if (self.is_upgraded)() || extent.chains.begun_at.is_some() {
+            extent.chains.begun_at.get_or_insert(extent.end);
+            if load != 0 {
+                self.count_load(&mut extent, load);
+            }
+        }
+        let owner = extent.chains.begun_at.map(|_| Owner::of(page, load));
+        let bodies = [page, filter].map(|it| command.slice_ref(it));
+        self.add(extent, label, owner, bodies, tx).map(|()| true)
+    }
+
+    /// Has the pages go that a restore has brought.
+    pub fn clear_load(&self, tx: &mut Transaction) -> Result<()> {
+        let mut extent = Extent::of(tx.get_uncharged(EXTENT)?)?;
+        if extent.chains.load != 0 {
+            self.count_load(&mut extent, 0);
+            extent.save(tx);
+        }
+        Ok(())
+    }
+
+    /// Returns a number of pages such that the last vouches for all, and adds one to that end if
+    /// needed. It leaves out those of a restore that `is_loading`, since they may yet be cleared.
+    pub fn seal(&self, is_loading: bool, tx: &mut Transaction) -> Result<u64> {
+        let extent = Extent::of(tx.get_uncharged(EXTENT)?)?;
+        let counts = |it: &Owner| !(extent.is_stray(it) || is_loading && it.load() != 0);
+        let accounts = Account::all(tx)?.into_iter().filter(|it| counts(&it.0));
+        let sealed: Sealed = accounts.filter_map(|(owner, it)| Some((owner, it.last?))).collect();
+        match sealed.iter().max_by_key(|it| it.1.0) {
+            None => Ok(extent.unowned_end()),
+            Some((Owner::Seals, (number, _))) if number + 1 == extent.end => Ok(extent.end),
+            Some(_) => {
+                let mut sealed = sealed;
+                let unowned = extent.unowned_end().checked_sub(1);
+                sealed.extend(unowned.map(|number| (Owner::Seals, (number, extent.link))));
+                let (page, times_ms) = (encode(&sealed), extent.newest_ms..=extent.newest_ms);
+                let label = Label { times_ms, page: digest_of(&page), filter: None };
+                self.add(extent, label, Some(Owner::Seals), [page.into(), Bytes::new()], tx)?;
+                Ok(extent.end + 1)
+            }
+        }
+    }
+
+    fn add(
+        &self,
+        mut extent: Extent,
+        label: Label,
+        owner: Option<Owner>,
+        [page, filter]: [Bytes; 2],
+        tx: &mut Transaction,
+    ) -> Result<()> {
+        if tx.is_held() {
+            return Err(Error::Refused(Lack::Space));
+        }
         extent.served_ms = self.served_ms(&extent, tx);
         extent.newest_ms = extent.newest_ms.max(*label.times_ms.end());
-        let Extent { end, link: previous, newest_ms, served_ms, .. } = extent;
+        let Extent { end, link, newest_ms, served_ms, .. } = extent;
+        let account = owner.as_ref().map(|it| Account::in_row(tx.get_uncharged(&it.key())?));
+        let mut account = account.transpose()?.unwrap_or_default();
+        let previous = account.last.map_or(link, |it| it.1);
         let mut head = encode(&Head { previous, label, newest_ms, served_ms });
-        if let Some(owner) = owner_of(page).filter(|_| (self.is_upgraded)()) {
-            head.extend(owner.as_bytes());
-            Account::add_page(tx, owner.as_bytes(), end, (page.len() + filter.len()) as u64)?;
+        if let Some(owner) = owner.clone() {
+            head.extend(encode(&Owned { owner, previous: account.last.map(|it| it.0) }));
         }
+        let mut bytes = 0;
         for (kind, head, body) in [(APPEND, &head[..], page), (FILTER, &[], filter)] {
             if !body.is_empty() {
-                let (key, body) = (row_key(kind, end), command.slice_ref(body));
+                let key = row_key(kind, end);
                 let is_small =
                     body.len() <= INLINE_PAGE_BYTES_MAX && extent.bytes <= INLINE_TRAIL_BYTES_MAX;
                 let footprint = match is_small {
                     true => tx.insert_inline(&key, head, body),
                     false => tx.replace(&key, Footprint::default(), head, body),
                 };
-                extent.bytes += footprint.bytes() as u64;
+                bytes += footprint.bytes() as u64;
             }
         }
-        Extent { end: end + 1, link: digest_of(&head), ..extent }.save(tx);
-        if tx.fits() { Ok(true) } else { Err(Error::Refused(Lack::Space)) }
+        match owner {
+            Some(owner) => {
+                bytes = account.add_page(tx, &owner, (end, digest_of(&head)), bytes);
+                account.save(tx, &owner);
+            }
+            None => extent.link = digest_of(&head),
+        }
+        Extent { end: end + 1, bytes: extent.bytes + bytes, ..extent }.save(tx);
+        if tx.fits() { Ok(()) } else { Err(Error::Refused(Lack::Space)) }
+    }
+
+    fn count_load(&self, extent: &mut Extent, load: u64) {
+        if ![0, load].contains(&std::mem::replace(&mut extent.chains.load, load)) {
+            extent.chains.has_strays = true;
+            self.leading.lock().iter_mut().for_each(|it| it.due = Duration::ZERO);
+        }
     }
 
     /// The commands that empty the rows whose values a salvaged store lacks. Searches then report those.
@@ -201,43 +301,27 @@ impl Ledger {
         if self.leading.lock().as_ref().is_some_and(rests) {
             return Ok(());
         }
-        let (mut extent, retention) = (Extent::of(tx.get_uncharged(EXTENT)?)?, (self.retention)());
-        let (before, served_ms) = (extent, self.served_ms(&extent, tx));
+        let (before, retention) = (Extent::of(tx.get_uncharged(EXTENT)?)?, (self.retention)());
+        let served_ms = self.served_ms(&before, tx);
         let age = |since_ms: u64| Duration::from_millis(served_ms.saturating_sub(since_ms));
         let bytes_max = retention.bytes.max(if retention.grows { tx.live_bytes() / 4 } else { 0 });
-        let mut sizes = if extent.bytes > bytes_max { Account::sizes(tx)? } else { [].into() };
-        let mut steps = 0;
-        while extent.first < extent.end && steps < DROPPED_AT_ONCE {
-            let row = tx.get_uncharged(&row_key(APPEND, extent.first))?;
-            let (head, owner) = row.as_ref().and_then(Head::of).ok_or_else(malformed)?;
-            let is_old = age(head.served_ms) > retention.age;
-            if extent.bytes <= bytes_max && !is_old {
+        let (mut trail, mut steps) = (Shrinking::new(tx, before), 0);
+        while trail.extent.first < trail.extent.end && steps < DROPPED_AT_ONCE {
+            let row = trail.tx.get_uncharged(&row_key(APPEND, trail.extent.first))?;
+            let (head, owned) = row.as_ref().and_then(Head::of).ok_or_else(malformed)?;
+            let owner = owned.map(|it| it.owner);
+            if trail.extent.chains.has_strays {
+                trail.drop_stray()?;
+            } else if age(head.served_ms) > retention.age {
+                trail.drop_first(owner)?;
+            } else if trail.extent.bytes > bytes_max {
+                trail.make_room(owner)?;
+            } else {
                 break;
             }
             steps += 1;
-            let is_emptied = Account::of(tx, owner)?.emptied_before > extent.first;
-            let unowned = extent.bytes.saturating_sub(sizes.values().sum());
-            // Among accounts of about one size, the oldest page goes first.
-            let alike = sizes.get(owner).map_or(0, |own| own + own / 4);
-            let largest =
-                sizes.iter().max_by_key(|it| it.1).filter(|it| *it.1 > unowned.max(alike));
-            let loser = match largest.filter(|_| !is_old && !is_emptied) {
-                Some((name, _)) => {
-                    let number = Account::take_page(tx, name)?;
-                    extent.remove(tx, number, true)?;
-                    name.clone()
-                }
-                None => {
-                    if !owner.is_empty() {
-                        Account::forget_page(tx, owner, extent.first)?;
-                    }
-                    extent.remove(tx, extent.first, false)?;
-                    extent.first += 1;
-                    Bytes::copy_from_slice(owner)
-                }
-            };
-            sizes.insert(loser.clone(), Account::of(tx, &loser)?.bytes);
         }
+        let extent = trail.extent;
         // Without that, each new leader of an idle shard would begin to count again.
         let is_time_unsaved =
             age(before.served_ms) > (retention.age / AGEING_STEPS).max(Duration::from_hours(1));
@@ -264,36 +348,37 @@ impl Ledger {
 }
 
 impl Head {
-    /// With the name of the page's owner, or an empty one.
-    pub fn of(row: &Row) -> Option<(Self, &[u8])> {
-        postcard::take_from_bytes(row.head()).ok()
+    pub fn of(row: &Row) -> Option<(Self, Option<Owned>)> {
+        match postcard::take_from_bytes(row.head()).ok()? {
+            (head, []) => Some((head, None)),
+            (head, owned) => Some((head, Some(postcard::from_bytes(owned).ok()?))),
+        }
     }
 }
 
 impl Extent {
     pub fn of(row: Option<Row>) -> Result<Self> {
-        if row.is_some() { decode(row.as_ref()) } else { Ok(Self::default()) }
+        let Some(row) = row else { return Ok(Self::default()) };
+        let extent = postcard::take_from_bytes(row.head()).and_then(|taken| match taken {
+            (extent, []) => Ok(extent),
+            (extent, chains) => Ok(Self { chains: postcard::from_bytes(chains)?, ..extent }),
+        });
+        extent.map_err(|_| malformed())
     }
 
-    /// Removes a page's filter, and its events or the whole of it.
-    fn remove(&mut self, tx: &mut Transaction, number: u64, keeps_head: bool) -> Result<()> {
-        for kind in [APPEND, FILTER] {
-            let key = row_key(kind, number);
-            let Some(row) = tx.get_uncharged(&key)? else { continue };
-            let old = row.footprint(&key);
-            self.bytes = self.bytes.saturating_sub(old.bytes() as u64);
-            match keeps_head && kind == APPEND {
-                true => {
-                    self.bytes += tx.replace(&key, old, row.head(), Bytes::new()).bytes() as u64
-                }
-                false => tx.remove(&key, old),
-            }
-        }
-        Ok(())
+    /// The pages before this have no owner, and lie side by side.
+    pub fn unowned_end(&self) -> u64 {
+        self.chains.begun_at.unwrap_or(self.end)
+    }
+
+    /// Whether its pages are only waiting to be dropped.
+    pub fn is_stray(&self, owner: &Owner) -> bool {
+        ![0, self.chains.load].contains(&owner.load())
     }
 
     fn save(&self, tx: &mut Transaction) {
-        tx.put(EXTENT, &encode(self), Bytes::new());
+        let chains = self.chains.begun_at.map(|_| encode(&self.chains)).unwrap_or_default();
+        tx.put(EXTENT, &[encode(self), chains].concat(), Bytes::new());
     }
 }
 
@@ -306,6 +391,6 @@ pub fn decode<T: DeserializeOwned>(row: Option<&Row>) -> Result<T> {
     decoded.ok_or_else(malformed)
 }
 
-fn malformed() -> Error {
+pub fn malformed() -> Error {
     Error::damaged("a row of the audit trail is missing or malformed")
 }

@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! a call ─▶ Event ─▶ its client's Book ─▶ Page ─▶ a shard's log ─▶ search
-//!                    in a keeper's memory          chained, and aged
+//!             │      in a keeper's memory   ▲      chained, and aged
+//!             └────▶ a write's Witness ─▶ Queue, in that write's slot
 //! ```
 //!
 //! A page is a row like a record's, so it is as secret and as durable. It takes no revision.
@@ -13,14 +14,21 @@ mod event;
 mod filter;
 mod ledger;
 mod page;
+mod queue;
 mod recorder;
+mod room;
 mod search;
+mod witness;
 
-pub use event::{Action, Branch, Call, Ending, Event, Keys, Outcome, Touch, Touches, prefix_end};
-pub use ledger::{APPEND, GIVE_UP, Ledger, Link, Retention};
+pub use event::{
+    Action, Branch, Call, Ending, Event, Keys, Outcome, Tally, Touch, Touches, prefix_end,
+};
+pub use ledger::{APPEND, GIVE_UP, Ledger, Link, Retention, SEAL};
 pub use page::{PAGE_BYTES, Page, Who};
+pub use queue::{FOLD, QUEUE, Queue};
 pub use recorder::{Book, Entry, Recorder, Sheet};
 pub use search::{Copied, DISCARDED, Found, Purpose, Query, Search};
+pub use witness::{Statement, Witness};
 
 use serde::Serialize;
 

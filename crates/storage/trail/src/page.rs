@@ -15,10 +15,8 @@ use crate::{APPEND, Event, Sheet, encode};
 const FILTERED_BYTES_MIN: usize = 512;
 /// Before they are deflated, as is the next.
 pub const PAGE_BYTES: usize = 1 << 20;
-/// A client with more events gets pages of its own. For fewer, a page's 200 bytes would cost too much.
+/// Until the upgrade pages have no owners, so clients with fewer events share a page's 200 bytes.
 const SHARED_BYTES_MAX: usize = 2 << 10;
-/// A smaller page has no owner, so that no client's flood takes its own earlier calls along.
-const OWNED_BYTES_MIN: usize = 512;
 
 pub type Digest = [u8; 32];
 
@@ -50,14 +48,15 @@ pub struct Label {
 
 impl Page {
     /// The sheets of each page.
-    pub fn lay_out(sheets: Vec<Sheet>) -> Vec<Vec<Sheet>> {
+    pub fn lay_out(sheets: Vec<Sheet>, is_upgraded: bool) -> Vec<Vec<Sheet>> {
         let bytes_of = |sheets: &[Sheet]| sheets.iter().map(|it| it.events.len()).sum::<usize>();
         let mut by_client = BTreeMap::<_, Vec<_>>::new();
         for sheet in sheets {
             by_client.entry(sheet.who().client.clone()).or_default().push(sheet);
         }
-        let (shared, own): (Vec<_>, Vec<_>) =
-            by_client.into_values().partition(|it| bytes_of(it) <= SHARED_BYTES_MAX);
+        let (shared, own): (Vec<_>, Vec<_>) = by_client
+            .into_values()
+            .partition(|it| !is_upgraded && bytes_of(it) <= SHARED_BYTES_MAX);
         let mut pages = Vec::<Vec<_>>::new();
         for sheets in [shared.into_iter().flatten().collect()].into_iter().chain(own) {
             let mut bytes = PAGE_BYTES;
@@ -117,14 +116,12 @@ impl Label {
 }
 
 /// The client whose calls alone fill an encoded page.
-pub fn owner_of(page: &[u8]) -> Option<&str> {
+pub fn client_of(page: &[u8]) -> Option<&str> {
     // A `Page`, read without a copy.
     type Borrowed<'a> = (&'a str, u128, Vec<((&'a str, u64), &'a [u8])>);
     let (_, _, sheets): Borrowed = postcard::from_bytes(page).ok()?;
     let mut clients = sheets.iter().map(|&((client, _), _)| client);
-    clients.next().filter(|&first| {
-        page.len() >= OWNED_BYTES_MIN && !first.is_empty() && clients.all(|it| it == first)
-    })
+    clients.next().filter(|&first| clients.all(|it| it == first))
 }
 
 pub fn digest_of(bytes: &[u8]) -> Digest {

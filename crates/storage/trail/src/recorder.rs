@@ -6,12 +6,12 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::UNIX_EPOCH;
 
 use parking_lot::Mutex;
 
-use crate::{Call, Ending, Event, Outcome, Who, encode};
+use crate::{Call, Ending, Event, Outcome, Statement, Tally, Who, Witness, encode};
 
 /// Over a million events: a minute and a half of a keeper's part of the peak.
 const BYTES_MAX: usize = 64 << 20;
@@ -22,6 +22,10 @@ const SHEET_BYTES: usize = 256 << 10;
 const PART_TOUCHES: usize = 500;
 /// Most events fit.
 const EVENT_BYTES: usize = 128;
+/// More than a keeper takes in a millisecond, and two bytes in an event.
+const SERIALS: u16 = 1 << 14;
+/// How far an event may be dated ahead of the clock, to keep its order.
+const AHEAD_MS_MAX: u64 = 8;
 
 #[derive(Default)]
 pub struct Recorder {
@@ -34,12 +38,16 @@ struct Totals {
     held_bytes: AtomicUsize,
     unrecorded: AtomicU64,
     is_stalled: AtomicBool,
+    serial: AtomicU16,
 }
 
 pub struct Book {
     who: Who,
     open: Mutex<Open>,
     held_bytes: AtomicUsize,
+    is_used: AtomicBool,
+    /// The time of the last witnessed call that has ended.
+    witnessed_ms: AtomicU64,
     all: Arc<Totals>,
 }
 
@@ -60,13 +68,22 @@ pub struct Entry<'a> {
     book: &'a Book,
     /// Empty once it has been recorded.
     encoded: Vec<u8>,
+    /// With the time and the serial that it has been given.
+    witness: Option<(Witness, u64, Tally)>,
 }
 
 impl Recorder {
     pub fn book(&self, who: Who) -> Arc<Book> {
         let new = |who: &Who| {
-            let (open, held_bytes) = Default::default();
-            Arc::new(Book { who: who.clone(), open, held_bytes, all: self.all.clone() })
+            let (open, held_bytes, is_used, witnessed_ms) = Default::default();
+            Arc::new(Book {
+                who: who.clone(),
+                open,
+                held_bytes,
+                is_used,
+                witnessed_ms,
+                all: self.all.clone(),
+            })
         };
         self.books.lock().entry(who).or_insert_with_key(new).clone()
     }
@@ -83,11 +100,9 @@ impl Recorder {
             let Open { mut sheets, unrecorded } = std::mem::take(&mut *book.open.lock());
             if unrecorded > 0 {
                 let call = Call { method: "Unrecorded", ..Call::default() };
-                let (time_ms, records) = (now_ms(), Some(unrecorded));
-                let note = encode(&Event {
-                    call,
-                    ending: Ending { time_ms, records, ..Ending::default() },
-                });
+                let (time_ms, tally) = (now_ms(), Tally::Count(unrecorded));
+                let note =
+                    encode(&Event { call, ending: Ending { time_ms, tally, ..Ending::default() } });
                 book.hold(note.len());
                 sheets.push(note);
             }
@@ -95,6 +110,11 @@ impl Recorder {
             is_in_use || Arc::strong_count(book) > 1
         });
         all
+    }
+
+    /// It keeps its time.
+    pub fn record(&self, statement: &Statement) {
+        self.book(statement.who.clone()).add_any(&encode(&statement.event));
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -111,11 +131,13 @@ impl Recorder {
         self.all.is_stalled.store(is_stalled, Relaxed);
     }
 
+    pub fn is_crowded(&self) -> bool {
+        self.held_bytes() > BYTES_MAX / 4
+    }
+
     /// Whether the next call for `book` must wait until some of its events are in the log.
     pub fn is_crowded_by(&self, book: &Book) -> bool {
-        book.held_bytes() > SHARE_BYTES
-            && self.held_bytes() > BYTES_MAX / 4
-            && !self.all.is_stalled.load(Relaxed)
+        book.held_bytes() > SHARE_BYTES && self.is_crowded() && !self.all.is_stalled.load(Relaxed)
     }
 }
 
@@ -124,14 +146,35 @@ impl Book {
         self.held_bytes.load(Relaxed)
     }
 
+    /// Whether any call has been begun in it.
+    pub fn is_used(&self) -> bool {
+        self.is_used.load(Relaxed)
+    }
+
+    /// Of what a call is about to do, and so later than any call before it.
+    pub fn statement<'a>(&self, keeper: &'a str, call: Call<'a>) -> Statement<'a> {
+        let ending = Ending { time_ms: self.now_ms() + 1, ..Ending::of(Outcome::Ok) };
+        Statement { keeper, who: self.who.clone(), event: Event { call, ending } }
+    }
+
     pub fn begin(&self, call: &Call) -> Entry<'_> {
+        if !self.is_used() {
+            self.is_used.store(true, Relaxed);
+        }
         let encoded = postcard::to_extend(call, Vec::with_capacity(EVENT_BYTES));
-        Entry { book: self, encoded: encoded.expect("a Vec has room") }
+        Entry { book: self, encoded: encoded.expect("a Vec has room"), witness: None }
     }
 
     /// For what concerns no key.
     pub fn note(&self, method: &str, outcome: Outcome) {
         self.begin(&Call { method, ..Call::default() }).end(Ending::of(outcome));
+    }
+
+    /// A witnessed call lies in another page, and counts as the last of its millisecond. So whatever
+    /// follows it is dated later.
+    fn now_ms(&self) -> u64 {
+        let (now_ms, next_ms) = (now_ms(), self.witnessed_ms.load(Relaxed) + 1);
+        if (now_ms..now_ms + AHEAD_MS_MAX).contains(&next_ms) { next_ms } else { now_ms }
     }
 
     fn add(&self, event: &[u8]) {
@@ -147,6 +190,10 @@ impl Book {
             Some(sheet) => sheet.extend_from_slice(event),
             None => open.sheets.push(event.to_vec()),
         }
+    }
+
+    fn add_any(&self, event: &[u8]) {
+        if event.len() <= SHEET_BYTES { self.add(event) } else { self.add_in_parts(event) }
     }
 
     /// So that any page fits in one message when it is restored.
@@ -180,19 +227,28 @@ impl Drop for Sheet {
 }
 
 impl Entry<'_> {
-    /// It gets the present time. Only the first ending counts.
+    /// For the commands of a call that may write.
+    pub fn witness(&mut self, keeper: &str) -> Witness {
+        let serial = self.book.all.serial.fetch_add(1, Relaxed) % SERIALS;
+        let (time_ms, tally) = (self.book.now_ms(), Tally::Serial(serial));
+        let opening = encode(&(keeper, &self.book.who));
+        let ending = encode(&Ending { time_ms, tally, ..Ending::default() });
+        let witness = Witness::new([&opening[..], &self.encoded, &ending].concat());
+        self.witness = Some((witness.clone(), time_ms, tally));
+        witness
+    }
+
+    /// It gets the present time, or its witness's. Only the first ending counts.
     pub fn end(&mut self, ending: Ending) {
-        if self.encoded.is_empty() {
-            return;
-        }
-        let (ending, call) =
-            (Ending { time_ms: now_ms(), ..ending }, std::mem::take(&mut self.encoded));
-        let event = postcard::to_extend(&ending, call).expect("a Vec has room");
-        if event.len() <= SHEET_BYTES {
-            self.book.add(&event)
-        } else {
-            self.book.add_in_parts(&event)
-        }
+        let call = std::mem::take(&mut self.encoded);
+        self.witness.iter().for_each(|it| self.book.witnessed_ms.store(it.1, Relaxed));
+        let ending = match self.witness.take() {
+            _ if call.is_empty() => return,
+            Some((witness, ..)) if witness.is_in_log() => return,
+            Some((_, time_ms, tally)) => Ending { time_ms, tally, ..ending },
+            None => Ending { time_ms: self.book.now_ms(), ..ending },
+        };
+        self.book.add_any(&postcard::to_extend(&ending, call).expect("a Vec has room"));
     }
 }
 
@@ -226,10 +282,22 @@ mod tests {
             own.flat_map(|it| Event::all(&it.events)).map(|it| it.unwrap().ending)
         };
         assert!(unrecorded > 0);
-        assert_eq!(events(1).map(|it| it.records.unwrap_or(1)).sum::<u64>(), 20_000);
+        assert_eq!(events(1).map(|it| it.tally.count().unwrap_or(1)).sum::<u64>(), 20_000);
         assert_eq!(Vec::from_iter(events(2).map(|it| it.outcome)), [Outcome::Unknown]);
         drop(sheets);
         assert_eq!(recorder.held_bytes(), 0);
+    }
+
+    #[test]
+    fn a_call_that_follows_a_witnessed_one_is_dated_later() {
+        let recorder = Recorder::default();
+        let book = recorder.book(Who::default());
+        drop(book.begin(&Call::default()).witness("keeper"));
+        book.note("Range", Outcome::Ok);
+        let sheets = recorder.take(0);
+        let times =
+            Vec::from_iter(Event::all(&sheets[0].events).map(|it| it.unwrap().ending.time_ms));
+        assert!(times[0] < times[1]);
     }
 
     /// BK14

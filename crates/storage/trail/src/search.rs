@@ -1,5 +1,6 @@
-//! A [`Search`] goes through some pages of one shard, checks their chain, and returns the events that match.
+//! A [`Search`] goes through some pages of one shard, checks their chains, and returns the events that match.
 
+use std::collections::HashMap;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -7,9 +8,11 @@ use miniz_oxide::inflate::decompress_to_vec_with_limit;
 use serde::{Deserialize, Serialize};
 use store::{Result, Row, View};
 
-use crate::account::Account;
+use crate::account::{Account, Accounts, Owner};
 use crate::filter::may_match;
-use crate::ledger::{APPEND, EXTENT, Extent, FILTER, Head, Link, row_key};
+use crate::ledger::{
+    APPEND, EXTENT, Extent, FILTER, Head, Link, Owned, Sealed, malformed, row_key,
+};
 use crate::page::{Digest, Label, digest_of};
 use crate::{Action, Call, Ending, Event, Keys, Page, Touch, Who, encode};
 
@@ -51,13 +54,13 @@ pub struct Search {
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Found {
-    /// The numbers of all pages that the shard keeps, and the time of the oldest.
+    /// The numbers of all pages that the shard keeps lie in this. And the time of the oldest.
     pub kept: Range<u64>,
     pub oldest_ms: u64,
-    /// Where to go on, and the link of the page before that, if that was looked at.
+    /// Where to go on, and the link of the last page that was looked at.
     pub next: u64,
     pub link: Option<Link>,
-    /// Whether the page at `next` is missing, or it or the one before is not what was stored.
+    /// Whether the page at `next` is missing, or it or one that it vouches for is not what was stored.
     pub is_broken: bool,
     /// With only the events that match, and not deflated.
     pub pages: Vec<Page>,
@@ -75,6 +78,11 @@ pub struct Copied {
 struct Walk<'a, V> {
     view: &'a V,
     query: &'a Query,
+    extent: Extent,
+    /// Read when they are first needed.
+    accounts: Option<Accounts>,
+    /// Of the pages that have been visited.
+    links: HashMap<u64, Link>,
     found: Found,
     found_bytes: usize,
     read_bytes: usize,
@@ -84,8 +92,12 @@ impl Search {
     /// It passes over the pages that are gone, or older than the query, even if it is given no others.
     pub fn run(&self, view: &impl View) -> Result<Found> {
         let (query, extent) = (&self.query, Extent::of(view.get(EXTENT)?)?);
-        let head = |number| {
-            Ok::<_, store::Error>(view.get(&row_key(APPEND, number))?.as_ref().and_then(head_of))
+        let rows = |pages: Range<u64>| {
+            view.scan(&row_key(APPEND, pages.start), Some(&row_key(APPEND, pages.end)))
+        };
+        let head = |from| {
+            let row = rows(from..extent.end).next().transpose()?;
+            Ok::<_, store::Error>(row.and_then(|it| Some(Head::of(&it.1)?.0)))
         };
         let (mut next, mut late) = (self.pages.start.clamp(extent.first, extent.end), extent.end);
         while next < late && query.since_ms > 0 {
@@ -95,32 +107,39 @@ impl Search {
                 false => late = middle,
             }
         }
-        let before = (next > extent.first).then(|| view.get(&row_key(APPEND, next - 1)));
         let found = Found {
             kept: extent.first..extent.end,
             oldest_ms: head(extent.first)?.map_or(extent.newest_ms, |it| *it.label.times_ms.end()),
             next,
-            link: before.transpose()?.flatten().map(|row| digest_of(row.head())),
             ..Found::default()
         };
-        let mut walk = Walk { view, query, found, found_bytes: 0, read_bytes: 0 };
+        let (accounts, links) = Default::default();
+        let mut walk =
+            Walk { view, query, extent, accounts, links, found, found_bytes: 0, read_bytes: 0 };
         let end = self.pages.end.clamp(next, extent.end.min(next + PAGES_MAX));
-        let mut rows = view.scan(&row_key(APPEND, next), Some(&row_key(APPEND, end)));
+        let mut rows = rows(next..end);
         while walk.found.next < end
             && walk.found_bytes < FOUND_BYTES
             && walk.read_bytes < READ_BYTES
         {
-            let number = walk.found.next;
-            let row = rows.next().transpose()?.filter(|it| it.0 == row_key(APPEND, number));
-            let link = row.map(|(_, row)| walk.visit(&row)).transpose()?.flatten();
-            if link.is_none_or(|link| number + 1 == extent.end && link != extent.link) {
+            let row = rows.next().transpose()?;
+            let number = row.as_ref().map_or(Ok(end), |it| number_in(&it.0))?;
+            let missing = walk.first_missing(walk.found.next..number)?;
+            walk.found.next = missing.unwrap_or(number);
+            let link = match row {
+                _ if missing.is_some() => None,
+                Some((_, row)) => walk.visit(&row)?,
+                None => break,
+            };
+            let Some(link) = link else {
                 let time_ms = extent.newest_ms;
                 let lost = Label { times_ms: 0..=time_ms, page: Digest::default(), filter: None };
-                walk.found.copies.retain(|it| it.number < number);
+                walk.found.copies.retain(|it| it.number < walk.found.next);
                 walk.copy(&lost, &[], b"has another digest");
                 return Ok(Found { is_broken: true, ..walk.found });
-            }
-            (walk.found.next, walk.found.link) = (number + 1, link);
+            };
+            walk.links.insert(number, link);
+            (walk.found.next, walk.found.link) = (number + 1, Some(link));
         }
         Ok(walk.found)
     }
@@ -134,21 +153,82 @@ impl Found {
 }
 
 impl<V: View> Walk<'_, V> {
+    /// Of `numbers`, which have no rows. One that a later page vouches for is missed by that.
+    fn first_missing(&mut self, numbers: Range<u64>) -> Result<Option<u64>> {
+        if numbers.is_empty() {
+            return Ok(None);
+        } else if numbers.start < self.extent.unowned_end() {
+            return Ok(Some(numbers.start));
+        }
+        let accounts = self.accounts.take().map_or_else(|| Account::all(self.view), Ok)?;
+        let newest = self.accounts.insert(accounts).values().filter_map(|it| Some(it.last?.0));
+        Ok(newest.filter(|it| numbers.contains(it)).min())
+    }
+
+    fn account(&self, owner: &Owner) -> Result<Account> {
+        match &self.accounts {
+            Some(accounts) => Ok(accounts.get(owner).copied().unwrap_or_default()),
+            None => Account::in_row(self.view.get(&owner.key())?),
+        }
+    }
+
+    /// Whether page `number` has that link, or is from before the trail's beginning.
+    fn has_link(&self, number: u64, link: Link) -> Result<bool> {
+        Ok(number < self.extent.first
+            || self.links.get(&number) == Some(&link)
+            || match self.view.get(&row_key(APPEND, number))? {
+                Some(row) => digest_of(row.head()) == link,
+                // Such a page is missed in its own place.
+                None => number < self.extent.unowned_end(),
+            })
+    }
+
+    fn check_seal(&mut self, row: &Row, label: &Label) -> Result<bool> {
+        let page = self.body(Some(row), label.page)?;
+        let Some(Ok(sealed)) = page.map(|it| postcard::from_bytes::<Sealed>(&it)) else {
+            return Ok(false);
+        };
+        for (owner, (number, link)) in sealed {
+            if !self.has_link(number, link)? && self.account(&owner)?.emptied <= Some(number) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// Returns the page's link, unless something is wrong with it.
     fn visit(&mut self, row: &Row) -> Result<Option<Link>> {
-        let follows = |(head, _): &(Head, _)| self.found.link.is_none_or(|it| it == head.previous);
-        let Some((Head { label, .. }, owner)) = Head::of(row).filter(follows) else {
+        let (query, number, link) = (self.query, self.found.next, Some(digest_of(row.head())));
+        let Some((Head { label, previous: previous_link, .. }, owned)) = Head::of(row) else {
             return Ok(None);
         };
-        let (query, link) = (self.query, Some(digest_of(row.head())));
-        if !owner.is_empty()
-            && let Some(later) =
-                Account::of(self.view, owner)?.emptied_before.checked_sub(self.found.next + 1)
-        {
-            if later == 0 {
-                self.note_discarded(owner, &label);
+        let (owner, previous, last, emptied) = match owned {
+            Some(Owned { owner, previous }) => {
+                let Account { last, emptied, .. } = self.account(&owner)?;
+                (Some(owner), previous, last, emptied)
             }
-            return Ok(link);
+            None => {
+                let last = self.extent.unowned_end().checked_sub(1).zip(Some(self.extent.link));
+                (None, number.checked_sub(1), last, None)
+            }
+        };
+        if last.is_none_or(|last| last.0 <= number && (last.0, Some(last.1)) != (number, link)) {
+            return Ok(None);
+        }
+        match &owner {
+            Some(owner) if self.extent.is_stray(owner) => return Ok(link),
+            Some(owner) if emptied == Some(number) => {
+                self.note_discarded(owner.name(), &label);
+                return Ok(link);
+            }
+            _ if !previous.map_or(Ok(true), |it| self.has_link(it, previous_link))? => {
+                return Ok(None);
+            }
+            Some(Owner::Seals) => {
+                let is_sound = query.purpose != Purpose::Verify || self.check_seal(row, &label)?;
+                return Ok(link.filter(|_| is_sound));
+            }
+            _ => {}
         }
         let mut may_have = query.covers(*label.times_ms.start(), *label.times_ms.end());
         let mut filter = Bytes::new();
@@ -166,8 +246,8 @@ impl<V: View> Walk<'_, V> {
     }
 
     /// Those calls may have had any key, user or earlier time.
-    fn note_discarded(&mut self, owner: &[u8], last: &Label) {
-        let who = Who { client: String::from_utf8_lossy(owner).into(), key_id: 0 };
+    fn note_discarded(&mut self, client: &str, last: &Label) {
+        let who = Who { client: client.into(), key_id: 0 };
         let touches = [Touch::new(Action::Administer, Keys::under(&[]))].into_iter().collect();
         let event = encode(&Event {
             call: Call { method: DISCARDED, touches, ..Call::default() },
@@ -176,7 +256,8 @@ impl<V: View> Walk<'_, V> {
         let id = u128::from_le_bytes(*last.page.first_chunk().expect("it has 32 bytes"));
         let (label, filter, page) = Page::compose("", id, &[(&who, &event)]);
         self.copy(&label, &filter, &page);
-        let is_wanted = self.query.client.as_ref().is_none_or(|it| *it == who.client);
+        let is_wanted =
+            client.is_empty() || self.query.client.as_ref().is_none_or(|it| it == client);
         if is_wanted && self.query.purpose != Purpose::Copy {
             self.found.pages.push(Page {
                 keeper: String::new(),
@@ -241,6 +322,6 @@ impl Query {
     }
 }
 
-fn head_of(row: &Row) -> Option<Head> {
-    Some(Head::of(row)?.0)
+fn number_in(key: &[u8]) -> Result<u64> {
+    Ok(u64::from_be_bytes(key[1..].try_into().map_err(|_| malformed())?))
 }

@@ -8,7 +8,7 @@ use http::{HeaderMap, HeaderValue};
 use prost::Message;
 use records::Request;
 use tonic::{Code, Status};
-use trail::{Action, Branch, Call, Ending, Entry, Keys, Outcome, Touch, Touches};
+use trail::{Action, Branch, Call, Ending, Entry, Keys, Outcome, Tally, Touch, Touches, Witness};
 
 use crate::answer::Answer;
 use crate::connection::Connection;
@@ -72,6 +72,14 @@ impl Connection {
         touches: impl IntoIterator<Item = Touch<'a>>,
     ) -> Entry<'_> {
         self.book.begin(&user.call(method, self.caller.address, touches))
+    }
+
+    /// For the commands of a call that may write. A leader of 0.2.0 would not know it.
+    pub fn witness(&self, entry: &mut Entry) -> Witness {
+        match self.api.is_upgraded() {
+            true => entry.witness(&self.api.host.identity().node().name),
+            false => Witness::default(),
+        }
     }
 
     /// For a call that is of interest only if it is denied.
@@ -141,7 +149,7 @@ pub fn ending_of_kv<'a>(method: &str, answer: &'a Result<Answer, Status>) -> End
             _ => {}
         }
     }
-    Ending { records: (method == "Range").then_some(records), ..ending }
+    Ending { tally: if method == "Range" { Tally::Count(records) } else { Tally::None }, ..ending }
 }
 
 impl<'a> Gathering<'a> {

@@ -1,17 +1,21 @@
 //! Puts each call into the audit [trail]: [`calls`] says what is recorded of it, and the [`Scribe`]
-//! takes that to the log.
+//! takes that to the log. A write takes its own event along, and [`queue`] makes pages of those.
 
 mod calls;
+mod queue;
 mod scribe;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use etcd_proto::{TrailRequest, TrailResponse};
+use futures_util::future::{join, join_all};
+use keeper_server::Command;
+use paxos::ShardId;
 use prost::Message;
 use records::Rejection;
 use tonic::Status;
-use trail::{Action, Ending, Keys, Outcome, Search};
+use trail::{Action, Ending, Keys, Outcome, Purpose, Search};
 
 use crate::answer::Answer;
 use crate::connection::Connection;
@@ -32,15 +36,17 @@ impl Connection {
 
     /// Comes before the answer to a call that has `waited` so long, and whose event a crash would drop.
     pub async fn await_mark_in_trail(&self, waited: Duration) {
-        if self.book.held_bytes() > 0 {
+        if self.book.is_used() {
             self.api.flushes.mark_start(waited).await;
         }
     }
 
     pub async fn flush_trail(&self) -> Result<Answer, Status> {
         self.api.gate.check(&self.caller, crate::rights::Need::Administration).await?;
-        match tokio::time::timeout(FLUSH_PATIENCE, self.api.flushes.flush()).await {
-            Ok(()) => Ok(Answer::of(&TrailResponse::default())),
+        let host = &self.api.host;
+        let folds = join_all(host.shards().into_keys().map(|shard| queue::fold_all(host, shard)));
+        match tokio::time::timeout(FLUSH_PATIENCE, join(self.api.flushes.flush(), folds)).await {
+            Ok(_) => Ok(Answer::of(&TrailResponse::default())),
             Err(_) => {
                 Err(Status::failed_precondition("blindlog: the log has no room or no leader"))
             }
@@ -53,10 +59,12 @@ impl Connection {
         let shard = self.api.administer(request.shard, &self.caller, &self.quota).await?;
         let search: Search = postcard::from_bytes(&request.search)
             .or(Err(errors::rejected(Rejection::Malformed)))?;
+        let sealed_end = self.seal_trail(shard.shard, &search).await?;
         let (book, user, address) = (self.book.clone(), user.clone(), self.caller.address);
         let has_copied = self.has_copied_trail.clone();
         let read = shard.read(move |view| {
-            let found = search.run(view)?;
+            let mut found = search.run(view)?;
+            found.kept.end = sealed_end.map_or(found.kept.end, |it| it.max(found.next));
             if !found.pages.is_empty()
                 || !found.copies.is_empty() && !has_copied.swap(true, Relaxed)
             {
@@ -68,5 +76,18 @@ impl Connection {
             Ok(TrailResponse { header: None, found }.encode_to_vec())
         });
         read.await
+    }
+
+    /// A check of the whole trail opens with a search of no pages, and goes up to the end that it is
+    /// told then. That is the end of a page which vouches for every chain, and so gives the seal.
+    async fn seal_trail(&self, shard: ShardId, search: &Search) -> Result<Option<u64>, Status> {
+        let opens = search.query.purpose == Purpose::Verify && search.pages.is_empty();
+        if !opens || !self.api.is_upgraded() {
+            return Ok(None);
+        }
+        let command = Command::new(self.quota.client, u64::MAX, |to| to.push(trail::SEAL));
+        let end =
+            scribe::execute(&self.api.host, shard, &command).await.map_err(errors::refused)?;
+        Ok(end.first_chunk().map(|&it| u64::from_be_bytes(it)))
     }
 }

@@ -1,33 +1,37 @@
 //! The [`Scribe`] takes what a keeper has recorded to the log, within a few seconds, and to its shards
 //! in turn. A keeper that gets no calls writes nothing.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use keeper::{State, Trouble};
-use keeper_server::{Command, Host};
+use keeper::{Refusal, State, Trouble};
+use keeper_server::{Command, Handle, Host};
+use parking_lot::Mutex;
 use paxos::ShardId;
 use store::ClientId;
 use tokio::sync::{Semaphore, watch};
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 use trail::{Outcome, PAGE_BYTES, Page, Recorder, Sheet, Who};
 
 use crate::readers::off_thread;
 
 /// How long an event waits for others. A page takes 200 bytes of its own, and a search must visit each.
-const GATHERING_TIME: Duration = Duration::from_secs(4);
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
+pub const GATHERING_TIME: Duration = Duration::from_secs(4);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// A keeper has five seconds to stop, and its clients get 3.75 of them. What they leave of those can be
 /// used too, while the log takes pages.
 const STOP_TIME: Duration = Duration::from_millis(500);
 const CLIENTS_STOP_TIME: Duration = Duration::from_millis(3750);
-/// A log that has taken no page for so long is stalled. That is more than an election takes.
+/// A log that has taken no page for so long is stalled, if no shard can be written. That is more than an
+/// election takes.
 const STALL_TIME: Duration = Duration::from_secs(5);
 /// How long a run's first answers can be held up by the mark of its start.
 const MARK_PATIENCE: Duration = Duration::from_secs(1);
@@ -40,6 +44,7 @@ pub struct Scribe {
     host: Host,
     flushes: Flushes,
     task: JoinHandle<()>,
+    _folding: JoinSet<()>,
 }
 
 #[derive(Clone, Default)]
@@ -59,9 +64,28 @@ struct Asked {
     marks_start: bool,
 }
 
+/// The shards whose last try of a page failed, and not merely because they were busy.
+#[derive(Default)]
+struct Failures(Mutex<BTreeSet<ShardId>>);
+
+impl Failures {
+    fn note(&self, shard: ShardId, refusal: Option<&Refusal>) {
+        match refusal {
+            None | Some(Refusal::Busy) => self.0.lock().remove(&shard),
+            Some(_) => self.0.lock().insert(shard),
+        };
+    }
+
+    fn cover(&self, shards: &[ShardId]) -> bool {
+        shards.iter().all(|it| self.0.lock().contains(it))
+    }
+}
+
 impl Scribe {
     pub fn start(host: Host, flushes: Flushes) -> Self {
-        Self { task: tokio::spawn(run(host.clone(), flushes.clone())), host, flushes }
+        let fold = |shard| super::queue::fold_in_time(host.clone(), shard);
+        let _folding = all_shards(&host).into_iter().map(fold).collect();
+        Self { task: tokio::spawn(run(host.clone(), flushes.clone())), host, flushes, _folding }
     }
 
     /// Once no more calls are answered.
@@ -148,12 +172,14 @@ async fn gather(recorder: &Recorder, taken_bytes: usize, empty_at: &mut Instant)
 
 /// Returns how many pages they made. Meanwhile it tells the recorder whether the log is stalled.
 async fn store_all(host: &Host, sheets: Vec<Sheet>, first_turn: usize) -> usize {
-    let (recorder, pages) = (host.recorder(), Page::lay_out(sheets));
+    let is_upgraded = config::is_upgraded(host.identity().view().protocol());
+    let (recorder, pages) = (host.recorder(), Page::lay_out(sheets, is_upgraded));
+    let failed = &Failures::default();
     let (count, room) = (pages.len(), &Semaphore::new(PAGES_AT_ONCE * PAGE_BYTES));
     let store = |(turn, sheets): (usize, Vec<Sheet>)| async move {
         let bytes = sheets.iter().map(|it| it.events.len()).sum::<usize>();
         let _room = room.acquire_many(bytes.clamp(PAGE_BYTES / 64, PAGE_BYTES) as u32).await;
-        store(host, sheets.into(), turn).await;
+        store(host, sheets.into(), turn, failed).await;
     };
     let mut storing = FuturesUnordered::from_iter((first_turn..).zip(pages).map(store));
     let mut stored_at = Instant::now();
@@ -161,14 +187,15 @@ async fn store_all(host: &Host, sheets: Vec<Sheet>, first_turn: usize) -> usize 
         if timeout(POLL_INTERVAL, storing.next()).await.is_ok() {
             stored_at = Instant::now();
         }
-        recorder.set_stalled(stored_at.elapsed() > STALL_TIME);
+        recorder
+            .set_stalled(stored_at.elapsed() > STALL_TIME && failed.cover(&writable_shards(host)));
         meters::UNRECORDED_CALLS.inc_by(recorder.newly_unrecorded());
     }
     count
 }
 
 /// Tries until some shard has committed the page.
-async fn store(host: &Host, sheets: Arc<[Sheet]>, first_turn: usize) {
+async fn store(host: &Host, sheets: Arc<[Sheet]>, first_turn: usize, failed: &Failures) {
     let (keeper, encoded) = (host.identity().node().name.clone(), sheets.clone());
     let append = move |to: &mut _| Page::command(&keeper, rand::random(), &encoded, to);
     let command = off_thread(|| Command::new(ClientId::default(), u64::MAX, append)).await;
@@ -179,9 +206,9 @@ async fn store(host: &Host, sheets: Arc<[Sheet]>, first_turn: usize) {
             sleep(RETRY_PAUSE).await;
             continue;
         };
-        if let Ok(Ok(reply)) = host.execute(shard, &command).await
-            && matches!(records::decode_reply(reply), Some(Ok(_)))
-        {
+        let outcome = execute(host, shard, &command).await;
+        failed.note(shard, outcome.as_ref().err());
+        if outcome.is_ok() {
             return;
         }
         sleep(pause).await;
@@ -189,17 +216,47 @@ async fn store(host: &Host, sheets: Arc<[Sheet]>, first_turn: usize) {
     }
 }
 
-/// A write that is refused, or times out, would show in `status` as if it were a client's.
+/// For a command of the trail's, which no rights forbid and no leader rejects.
+pub async fn execute(host: &Host, shard: ShardId, command: &Command) -> Result<Bytes, Refusal> {
+    let reply = host.execute(shard, command).await?.ok();
+    reply.and_then(records::decode_reply).and_then(Result::ok).ok_or(Refusal::TimedOut)
+}
+
+/// A write that is refused, or times out, would show in `status` as if it were a client's. So shards
+/// whose state this keeper does not know are tried only if it has none of its own, or memory is short.
 fn writable_shards(host: &Host) -> Vec<ShardId> {
-    let mut own = host.shards();
-    if own.is_empty() {
-        return host.identity().cluster().shards().iter().map(|it| it.id).collect();
+    let own = host.shards();
+    let tries_others = own.is_empty() || host.recorder().is_crowded();
+    let mut shards = all_shards(host);
+    shards.retain(|it| own.get(it).map_or(tries_others, is_writable));
+    shards
+}
+
+fn all_shards(host: &Host) -> Vec<ShardId> {
+    host.identity().cluster().shards().iter().map(|it| it.id).collect()
+}
+
+pub fn is_writable(keeper: &Handle) -> bool {
+    let status = keeper.status();
+    let is_full = status.refusing == Some(Trouble::LowOnSpace)
+        || status.state == State::Leader && status.low_on_space;
+    status.waiting_for.is_none() && !is_full
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// K110
+    #[test]
+    fn the_log_is_stalled_only_once_every_shard_has_failed() {
+        let (failed, shards) = (Failures::default(), [ShardId(0), ShardId(1)]);
+        let is_stalled_after = |shard: usize, refusal| {
+            failed.note(shards[shard], Some(&refusal));
+            failed.cover(&shards)
+        };
+        assert!(!is_stalled_after(0, Refusal::TimedOut) && !is_stalled_after(1, Refusal::Busy));
+        assert!(is_stalled_after(1, Refusal::NoSpace));
+        assert!(!is_stalled_after(0, Refusal::Busy));
     }
-    own.retain(|_, keeper| {
-        let status = keeper.status();
-        let is_full = status.refusing == Some(Trouble::LowOnSpace)
-            || status.state == State::Leader && status.low_on_space;
-        status.waiting_for.is_none() && !is_full
-    });
-    own.into_keys().collect()
 }

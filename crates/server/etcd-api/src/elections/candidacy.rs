@@ -24,7 +24,7 @@ use records::leases::HOME;
 use records::leases::steps::{self, Stop};
 use tokio::sync::oneshot;
 use tonic::{Code, Status};
-use trail::Action;
+use trail::{Action, Witness};
 
 use super::{Election, Found, by_age, created_at, delete, guard, is_passing, operations, txn};
 use crate::errors;
@@ -92,7 +92,8 @@ impl Candidacy {
         if self.request.lease == 0 {
             let grant = LeaseGrantRequest { ttl: DEFAULT_TTL, id: 0 };
             let id = self.election.id.map(|it| it.of_step(GRANTING));
-            self.request.lease = self.election.connection.grant(grant, id).await?.id;
+            self.request.lease =
+                self.election.connection.grant(grant, id, &Witness::default()).await?.id;
         }
         while !self.caller.is_closed() {
             let mut place = match self.enter().await {
@@ -169,9 +170,9 @@ impl Candidacy {
             .id
             .unwrap_or_else(|| election.new_id())
             .of_step(self.number_of(Step::Entering));
-        let send =
-            || election.transact(if self.caller.is_closed() { &void } else { &entry }, Some(id));
-        let entering = async {
+        let entering = |witness| async move {
+            let txn = || if self.caller.is_closed() { &void } else { &entry };
+            let send = || election.transact(txn(), Some(id), &witness);
             match send().await {
                 Err(error) if errors::is_unknown_outcome(&error) => {
                     let sent = election.persist(send, pending()).await;
@@ -193,9 +194,11 @@ impl Candidacy {
             ..by_age(&request.name, SortOrder::Descend)
         };
         let look = txn(None, [RequestRange(only(key)), RequestRange(ahead)]);
+        let unaudited = &Witness::default();
         while !caller.is_closed() {
-            let found =
-                election.persist(|| election.transact(&look, None), caller.closed()).await?;
+            let found = election
+                .persist(|| election.transact(&look, None, unaudited), caller.closed())
+                .await?;
             let succeeded =
                 found.record(0).is_some_and(|it| it.create_revision == *create_revision);
             if let Some(ahead) = found.record(1).filter(|_| succeeded) {
@@ -245,7 +248,10 @@ impl Candidacy {
 
     async fn settle(&mut self, take: &TxnRequest, step: Step) -> Result<Found, Status> {
         let id = self.id_of(step);
-        self.election.persist(|| self.election.transact(take, id), self.caller.closed()).await
+        let unaudited = &Witness::default();
+        self.election
+            .persist(|| self.election.transact(take, id, unaudited), self.caller.closed())
+            .await
     }
 
     /// False if another try has taken the lead, or this keeper stops first.
@@ -257,9 +263,12 @@ impl Candidacy {
         };
         leave.compare.extend((!is_ours).then(|| never(key)));
         let leave = &leave;
-        let send =
-            |step| election.persist(move || election.transact(leave, self.id_of(step)), pending());
-        let leaving = async {
+        let leaving = |witness| async move {
+            let witness = &witness;
+            let send = |step| {
+                election
+                    .persist(move || election.transact(leave, self.id_of(step), witness), pending())
+            };
             match send(Step::Settling).await? {
                 taken if !has_left(&taken) && taken.claimant == self.claimant => {
                     send(Step::Confirming).await

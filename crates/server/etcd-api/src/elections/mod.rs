@@ -22,7 +22,7 @@ use prost::Message;
 use records::{Rejection, RequestId};
 use tokio::time::sleep;
 use tonic::{Code, Status};
-use trail::{Action, Ending, Keys, Outcome, Touch};
+use trail::{Action, Ending, Keys, Outcome, Touch, Witness};
 
 use crate::answer::Answer;
 use crate::connection::Connection;
@@ -161,17 +161,20 @@ impl Election {
     }
 
     async fn write(&self, action: Action, key: &[u8], txn: TxnRequest) -> Result<Found, Status> {
-        self.audited(action, (key, &[]), self.transact(&txn, self.id)).await
+        self.audited(action, (key, &[]), |witness| async move {
+            self.transact(&txn, self.id, &witness).await
+        })
+        .await
     }
 
     async fn first_look(&self, name: &[u8]) -> Result<Found, Status> {
         let (key, end) = candidates(name);
-        self.audited(Action::Read, (&key, &end), self.leader(name, 0)).await
+        self.audited(Action::Read, (&key, &end), |_| self.leader(name, 0)).await
     }
 
     async fn leader(&self, name: &[u8], revision: i64) -> Result<Found, Status> {
         let oldest = RequestRange(RangeRequest { revision, ..by_age(name, SortOrder::Ascend) });
-        self.transact(&txn(None, [oldest]), None).await
+        self.transact(&txn(None, [oldest]), None, &Witness::default()).await
     }
 
     fn watch(
@@ -222,15 +225,16 @@ impl Election {
     }
 
     /// Records a step under the call's name. The reads of a waiter or an observer are left out.
-    async fn audited(
+    async fn audited<Step: Future<Output = Result<Found, Status>>>(
         &self,
         action: Action,
         (key, end): (&[u8], &[u8]),
-        step: impl Future<Output = Result<Found, Status>>,
+        step: impl FnOnce(Witness) -> Step,
     ) -> Result<Found, Status> {
         let touch = Touch::new(action, Keys::of(key, end));
         let mut entry = self.connection.audit(&self.method, &self.metadata.user, [touch]);
-        let found = step.await;
+        let witness = (action != Action::Read).then(|| self.connection.witness(&mut entry));
+        let found = step(witness.unwrap_or_default()).await;
         entry.end(match &found {
             &Ok(Found { succeeded, revision, .. }) => {
                 let outcome = if succeeded { Outcome::Ok } else { Outcome::CompareFailed };
@@ -241,13 +245,19 @@ impl Election {
         found
     }
 
-    async fn transact(&self, txn: &TxnRequest, id: Option<RequestId>) -> Result<Found, Status> {
+    async fn transact(
+        &self,
+        txn: &TxnRequest,
+        id: Option<RequestId>,
+        witness: &Witness,
+    ) -> Result<Found, Status> {
         let Connection { api, caller, quota, .. } = &*self.connection;
         let (request, mut meter) =
             (records::Request::Txn(txn.clone()), meters::Request::begin("txn"));
         let permit = api.gate.check(caller, Need::Request(&request)).await?;
         let id = id.map(|it| it.answered_by(&request));
-        let terms = Terms { deadline: None, ids: id.as_slice(), shard: self.metadata.shard };
+        let terms =
+            Terms { deadline: None, ids: id.as_slice(), shard: self.metadata.shard, witness };
         let answer = Box::pin(api.kv(request.clone(), permit, quota, terms, &mut meter)).await;
         meter.end(crate::metering::outcome(&answer));
         if request.is_read_only() {

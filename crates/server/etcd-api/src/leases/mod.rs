@@ -1,7 +1,6 @@
 //! etcd's Lease service. Each call is a command to the leases' home. `records/leases` has the rules.
 
 mod renewals;
-mod revoker;
 mod shards;
 mod upgrade;
 
@@ -18,7 +17,7 @@ use records::leases::steps::{self, Stop};
 use records::leases::{Actor, Call, HOME, Reply};
 use records::{Rejection, Request, RequestId, WRITE_RESPONSE_BYTES_MAX};
 use tonic::Status;
-use trail::{Action, Ending, Entry, Keys, Touch, Touches};
+use trail::{Action, Ending, Witness};
 
 use crate::answer::Answer;
 use crate::audit::User;
@@ -27,13 +26,11 @@ use crate::grpc::decode;
 use crate::metadata::Metadata;
 use crate::rights::Need;
 use crate::{Api, errors};
-use revoker::Revoker;
 use shards::Courier;
 pub use upgrade::Upgrade;
 
 /// Outlasts a failover of a shard that has keys of a revoked lease.
 const ENDING_TRIES: usize = 20;
-const AUDITED_AT_ONCE: usize = 1024;
 /// The other 52 hold the microseconds up to the year 2112.
 const ID_RANDOM_BITS: u32 = 11;
 
@@ -51,23 +48,24 @@ impl Connection {
         method: LeaseMethod,
         message: Bytes,
         metadata: &Metadata,
+        witness: Witness,
     ) -> Result<Answer, Status> {
         match method {
             LeaseMethod::Grant => {
                 let request = decode(message)?;
                 let id = metadata.id_of_call(self, "LeaseGrant", &request)?;
-                Ok(Answer::of(&self.grant(request, id).await?))
+                Ok(Answer::of(&self.grant(request, id, &witness).await?))
             }
             LeaseMethod::Revoke => {
                 let request: LeaseRevokeRequest = decode(message)?;
                 let id = metadata.id_of_call(self, "LeaseRevoke", &request)?;
                 let room = self.quota.call(0).ok_or_else(errors::busy)?;
-                let revoke = self.clone().revoke(
-                    request.id,
-                    id,
-                    Revoker::encode(&self.caller, &metadata.user),
-                );
-                // Only the reply tells the audit trail which keys went, so it must outlive the call.
+                let call = metadata.user.call("LeaseRevoke", self.caller.address, None);
+                let revoker =
+                    self.book.statement(&self.api.host.identity().node().name, call).encode();
+                let revoke = self.clone().revoke(request.id, id, revoker.into(), witness);
+                // Until the upgrade only the reply tells the audit trail which keys went, so it must
+                // outlive the call.
                 let revoking = tokio::spawn(async { (revoke.await, room).0 });
                 revoking.await.unwrap_or_else(|_| Err(errors::unknown_outcome()))
             }
@@ -80,6 +78,7 @@ impl Connection {
         &self,
         LeaseGrantRequest { id, ttl }: LeaseGrantRequest,
         request_id: Option<RequestId>,
+        witness: &Witness,
     ) -> Result<LeaseGrantResponse, Status> {
         let (owner, takes_any_id) = (self.caller.proof.cert.bearer.name(), id == 0);
         let id = if takes_any_id { new_id() } else { id };
@@ -93,7 +92,7 @@ impl Connection {
             is_upgraded_everywhere,
         };
         let reply = loop {
-            match self.at_home(Need::Lease, request_id, grant).await {
+            match self.at_home(Need::Lease, (witness, request_id), grant).await {
                 Err(error) if errors::is_deleting(&error) => self.api.pause_for_deletion().await?,
                 reply => break reply?,
             }
@@ -107,12 +106,13 @@ impl Connection {
         id: i64,
         request_id: Option<RequestId>,
         revoker: Bytes,
+        witness: Witness,
     ) -> Result<Answer, Status> {
         // No lease is the nameless client's. So the home denies it, and keeps that under the request id.
         let nobody = (!self.may_delete_keys_of(id).await?).then(|| Actor::Client(String::new()));
         let revoke =
             |by| Call::Revoke { id, by: nobody.clone().unwrap_or(by), revoker: revoker.clone() };
-        let reply = self.at_home(Need::Lease, request_id, revoke).await?;
+        let reply = self.at_home(Need::Lease, (&witness, request_id), revoke).await?;
         for _ in 0..ENDING_TRIES {
             match steps::finish_revoke(&self.courier(), &reply, &revoker).await {
                 Ok(revision) => {
@@ -150,7 +150,8 @@ impl Connection {
         is_wanted: impl Fn(&Bytes) -> bool,
     ) -> Result<Reply, Status> {
         let (inspect, courier) = (Call::Inspect { id, with_keys }, self.courier());
-        let mut reply = self.at_home(Need::Admission, None, |_| inspect.clone()).await?;
+        let mut reply =
+            self.at_home(Need::Admission, (&Witness::default(), None), |_| inspect.clone()).await?;
         let listed = reply.leases.first().filter(|_| with_keys);
         reply.keys.retain(|key| listed.is_some() && is_wanted(key));
         for shard in listed.map_or(Vec::new(), |it| steps::with_copies(&courier, &it.copies)) {
@@ -179,7 +180,12 @@ impl Connection {
             !api.gate.denies(caller, Need::Request(&read))
         };
         let reply = self.inspect(id, with_keys, may_read).await?;
-        audit_keys(Action::Read, &reply.keys, |it| self.audit("LeaseTimeToLive", user, it));
+        if !reply.keys.is_empty() {
+            let call = user.call("LeaseTimeToLive", caller.address, None);
+            self.book
+                .begin(&call.touching(Action::Read, &reply.keys))
+                .end(Ending::of(trail::Outcome::Ok));
+        }
         let (ttl, granted_ttl) = reply.leases.first().map_or((-1, 0), |it| (it.left(), it.ttl));
         let (header, keys) = (header(&reply), reply.keys);
         Ok(Answer {
@@ -190,7 +196,8 @@ impl Connection {
 
     async fn list(&self) -> Result<Answer, Status> {
         let room = Some(self.quota.write_responses.take(WRITE_RESPONSE_BYTES_MAX).await?);
-        let mut reply = self.at_home(Need::Admission, None, |_| Call::List).await?;
+        let mut reply =
+            self.at_home(Need::Admission, (&Witness::default(), None), |_| Call::List).await?;
         reply.leases.sort_by_key(|it| it.left_ms);
         let leases = reply.leases.iter().map(|it| LeaseStatus { id: it.id }).collect();
         Ok(Answer { room, ..Answer::of(&LeaseLeasesResponse { header: header(&reply), leases }) })
@@ -200,7 +207,7 @@ impl Connection {
     async fn at_home(
         &self,
         need: Need<'_>,
-        id: Option<RequestId>,
+        (witness, id): (&Witness, Option<RequestId>),
         call: impl Fn(Actor) -> Call,
     ) -> Result<Reply, Status> {
         let Self { api, caller, quota, .. } = self;
@@ -212,11 +219,14 @@ impl Connection {
                 true => Actor::Client(caller.proof.cert.bearer.name().to_owned()),
                 false => Actor::Administrator,
             };
-            let encode = |body: &mut _| encode(id.as_ref(), call(actor), body);
+            let encode = |body: &mut _| {
+                witness.encode(body);
+                encode(id.as_ref(), call(actor), body);
+            };
             // On a turn of its own, so that no renewal waits behind its connection's writes.
             let command =
                 Command::on_connection(!quota.number, quota.client, permit.version, encode);
-            if let Some(reply) = api.execute_for_leases(HOME, &command).await? {
+            if let Some(reply) = api.execute_for_leases(HOME, &command, witness).await? {
                 return reply.map_err(errors::rejected);
             }
             permit = api.gate.check_again(caller, need)?;
@@ -230,9 +240,10 @@ impl Api {
         &self,
         shard: ShardId,
         command: &Command,
+        witness: &Witness,
     ) -> Result<Option<Result<Reply, Rejection>>, Status> {
         while let Ok(reply) = self.host.execute(shard, command).await.map_err(errors::refused)? {
-            match records::decode_reply(reply).ok_or_else(errors::unknown_outcome)? {
+            match records::decode_reply(witness.open(reply)).ok_or_else(errors::unknown_outcome)? {
                 Err(Rejection::Unfinished) => {}
                 response => return Ok(Some(response.and_then(|it| Reply::decode(&it)))),
             }
@@ -244,14 +255,6 @@ impl Api {
 fn encode(id: Option<&RequestId>, call: Call, command: &mut Vec<u8>) {
     id.inspect(|it| it.encode(command));
     call.encode(command);
-}
-
-/// These keys are known only from the answer.
-fn audit_keys<'a, 'b>(action: Action, keys: &'a [Bytes], begin: impl Fn(Touches<'a>) -> Entry<'b>) {
-    for keys in keys.chunks(AUDITED_AT_ONCE) {
-        let touches = keys.iter().map(|key| Touch::new(action, Keys::of(key, &[])));
-        begin(touches.collect()).end(Ending::of(trail::Outcome::Ok));
-    }
 }
 
 /// Like etcd's, ids rise with time, so leases that end together are listed in the order of their grants.

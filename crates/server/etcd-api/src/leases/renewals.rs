@@ -122,7 +122,12 @@ impl Connection {
 
     async fn renew(&self, ids: &[i64]) -> Result<Reply, Status> {
         loop {
-            match self.at_home(Need::Lease, None, |by| Call::Renew { ids: ids.to_vec(), by }).await
+            match self
+                .at_home(Need::Lease, (&trail::Witness::default(), None), |by| Call::Renew {
+                    ids: ids.to_vec(),
+                    by,
+                })
+                .await
             {
                 Err(status) if errors::is_busy(&status) => tokio::time::sleep(BUSY_PAUSE).await,
                 reply => return reply,

@@ -15,8 +15,8 @@ use records::{Rejection, Request, RequestId};
 use store::ClientId;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tonic::Status;
+use trail::{Statement, Witness};
 
-use super::revoker::Revoker;
 use crate::Api;
 use crate::answer::Outcome;
 use crate::readers::off_thread;
@@ -48,7 +48,7 @@ impl Shards for Courier<'_> {
     }
 
     fn note_deleted(&self, revoker: &[u8], keys: &[Bytes]) {
-        Revoker::decode(revoker).inspect(|it| it.audit(&self.api.host, keys));
+        Statement::of_revoke(revoker, keys).inspect(|it| self.api.host.recorder().record(it));
     }
 }
 
@@ -60,7 +60,11 @@ impl Courier<'_> {
         call: Call,
     ) -> Outcome<Reply> {
         let command = Command::new(self.client, u64::MAX, |body| super::encode(id, call, body));
-        Ok(self.api.execute_for_leases(shard, &command).await?.expect("no version is later"))
+        Ok(self
+            .api
+            .execute_for_leases(shard, &command, &Witness::default())
+            .await?
+            .expect("no version is later"))
     }
 }
 

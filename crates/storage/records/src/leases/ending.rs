@@ -1,6 +1,7 @@
 //! How a lease or a copy ends, and its keys are deleted.
 
 use bytes::Bytes;
+use trail::{Queue, Statement};
 
 use super::rows::{self, Lease, Progress};
 use super::{Actor, HOME, LEASE_WEIGHT_MAX, LOADED, Leasing, Reply, clock};
@@ -82,13 +83,12 @@ impl Leasing<'_> {
         if let Some(from) = lease.next_key.take() {
             let keys;
             (keys, lease.next_key) = rows::piece_of(self.tx, lease.id, &from, PIECE_WEIGHT)?;
-            self.delete_keys(&lease, &keys)?;
+            let keys = self.delete_keys(&lease, keys)?;
             let task = lease.task().filter(|it| it.is_over);
             return Ok(Reply { keys, task, ..reply });
         }
         if lease.weight <= LEASE_WEIGHT_MAX {
-            let keys = rows::keys_of(self.tx, lease.id)?;
-            self.delete_keys(&lease, &keys)?;
+            let keys = self.delete_keys(&lease, rows::keys_of(self.tx, lease.id)?)?;
             if self.tx.fits() || !self.has_tickets(&lease) {
                 return Ok(Reply { keys, ..reply });
             }
@@ -104,14 +104,15 @@ impl Leasing<'_> {
         Ok(Reply { task: lease.task(), ..reply })
     }
 
-    /// The lease's row goes too, unless it has a next key.
-    fn delete_keys(&mut self, lease: &Lease, keys: &[Bytes]) -> Result<(), Failure> {
+    /// The lease's row goes too, unless it has a next key. Returns the keys, unless it has told the
+    /// audit trail who revoked them.
+    fn delete_keys(&mut self, lease: &Lease, keys: Vec<Bytes>) -> Result<Vec<Bytes>, Failure> {
         match lease.next_key {
             Some(_) => lease.save(self.tx),
             None => lease.delete(self.tx)?,
         }
         let mut writing = Writing::begin(self.tx, 0, self.history_age)?;
-        for key in keys {
+        for key in &keys {
             let mut latest = Latest::load(writing.tx, key)?.ok_or_else(inconsistent)?;
             let facts = latest.facts.as_mut().filter(|it| it.lease == lease.id);
             // The lease has ended, and needs no count of what it still has.
@@ -120,7 +121,13 @@ impl Leasing<'_> {
             writing.delete(key.clone(), latest)?;
         }
         self.pace.count(writing.finish());
-        Ok(())
+        if self.has_tickets(lease)
+            && let Some(statement) = Statement::of_revoke(&lease.revoker, &keys)
+        {
+            Queue::add(self.tx, &statement)?;
+            return Ok(Vec::new());
+        }
+        Ok(keys)
     }
 
     fn must_close(&self, lease: &Lease) -> bool {

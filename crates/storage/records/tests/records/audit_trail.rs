@@ -126,12 +126,83 @@ fn a_flood_pushes_out_only_itself_and_that_is_marked() {
     assert_eq!(left, wanted.map(|(client, method)| (client.into(), method.into())).into());
 }
 
-/// K127b
+/// K127b. Pages of two clients alternate, so no run of one client's could be cut out of a common chain.
 #[test]
-#[should_panic(expected = "the ward's read is gone")]
 fn a_long_trickle_pushes_out_no_other_client() {
-    let left = left_after((0..2000).map(|_| page_of("kiosk", 8..9)));
-    assert!(left.iter().any(|it| it.0 == "ward"), "the ward's read is gone");
+    let left = left_after((0..4000).map(|it| page_of(["kiosk", "monitor"][it % 2], 8..9)));
+    let discarded = ["kiosk", "monitor"].map(|it| (it, trail::DISCARDED));
+    let wanted = [("ward", ""), ("lab", "")].into_iter().chain(discarded);
+    assert_eq!(left, wanted.map(|(client, method)| (client.into(), method.into())).collect());
+}
+
+/// K127b. The heads of its emptied pages alone would fill the trail several times.
+#[test]
+fn a_huge_flood_pushes_out_no_other_client() {
+    let flood = page_of("kiosk", 1000..1500);
+    let left = left_after(std::iter::repeat_n(flood, 3000));
+    assert!(["ward", "lab", "kiosk"].iter().all(|&it| left.contains(&(it.into(), String::new()))));
+}
+
+#[test]
+fn no_two_clients_share_a_page_once_upgraded() {
+    let pages = |is_upgraded| {
+        let recorder = Recorder::default();
+        for client in ["ward", "kiosk"] {
+            recorder.book(Who { client: client.into(), key_id: 1 }).note("Range", Outcome::Ok);
+        }
+        Page::lay_out(recorder.take(0), is_upgraded).len()
+    };
+    assert_eq!([false, true].map(pages), [1, 2]);
+}
+
+/// Returns the number of pages that the seal is for.
+fn seal(rig: &mut Rig) -> u64 {
+    let response = rig.execute(vec![vec![trail::SEAL].into()]).remove(0).unwrap();
+    rig.commit();
+    u64::from_be_bytes(response[..].try_into().unwrap())
+}
+
+fn link_at(view: &impl View, pages: u64) -> Option<trail::Link> {
+    let query = Query::to(trail::Purpose::Verify);
+    Search { query, pages: pages - 1..pages }.run(view).unwrap().link
+}
+
+#[test]
+fn a_seal_outlasts_the_upgrade_and_discarded_pages() {
+    let mut rig = Rig::new(FOREVER);
+    let (mut seals, retention) =
+        (Vec::new(), Retention { age: Duration::MAX, bytes: 50_000, grows: false });
+    rig.since_last_run = Some(Duration::from_secs(1));
+    // The third leader has not heard of the upgrade yet.
+    for (is_upgraded, pages) in [(false, 2), (true, 2), (false, 2), (true, 400)] {
+        let ledger = Ledger::following(move || retention).with_upgrade(move || is_upgraded);
+        rig.lead_with(Records::new(FOREVER).with_trail(ledger));
+        for _ in 0..pages {
+            assert!(rig.execute(vec![page_of("kiosk", 8..9)])[0].is_ok());
+            rig.settle();
+        }
+        let pages = seal(&mut rig);
+        assert_eq!(seal(&mut rig), pages);
+        seals.push((pages, link_at(&rig.reader.snapshot(), pages).unwrap()));
+    }
+    let view = rig.reader.snapshot();
+    assert!(!verify(&view).is_broken && verify(&view).pages.len() == 1);
+    assert_eq!(Vec::from_iter(seals.iter().map(|it| it.0)), [2, 5, 8, 409]);
+    assert!(seals.into_iter().all(|(pages, link)| link_at(&view, pages) == Some(link)));
+}
+
+#[test]
+fn a_page_that_is_missing_from_a_chain_is_noticed_and_the_last_breaks_the_seal() {
+    let mut rig = Rig::new(FOREVER);
+    rig.execute((0..6).map(|it| page_of(["ward", "lab"][it % 2], 7..8)).collect());
+    let (pages, view) = (seal(&mut rig), rig.reader.snapshot());
+    assert!(link_at(&view, pages).is_some());
+    for number in 0..6_u64 {
+        let key = [&b"a"[..], &number.to_be_bytes()].concat();
+        let tampered = Tampered(&view, key, None, Cell::default());
+        assert!(verify(&tampered).is_broken, "{number}");
+        assert_eq!(link_at(&tampered, pages).is_none(), number >= 4, "{number}");
+    }
 }
 
 /// One row is missing, or is that of another trail. The last field says whether it was the last one asked for.

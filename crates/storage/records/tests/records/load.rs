@@ -301,15 +301,27 @@ fn inherited_erasures_come_with_the_finish_and_go_with_the_load() {
     assert_eq!(holds, [true, false, true]);
 }
 
-/// Open bug K164.
+/// K164
 #[test]
-#[should_panic(expected = "the pages of a cleared load stay")]
-fn clearing_a_load_removes_its_audit_pages() {
+fn the_audit_pages_of_a_load_that_is_repeated_or_cleared_go() {
     let (mut rig, mut page) = (Rig::new(FOREVER), Vec::new());
     trail::Page::command("keeper", 1, &[], &mut page);
-    take(&mut rig, 1, begin(0)).unwrap();
-    take(&mut rig, 1, Step::Trail(LoadTrail { pages: vec![page.into()] })).unwrap();
-    while take(&mut rig, 1, Step::Clear(true)).unwrap().phase() != Phase::Cleared {}
-    let (bytes, _) = trail::Ledger::reach(&rig.reader.snapshot()).unwrap();
-    assert_eq!(bytes, 0, "the pages of a cleared load stay");
+    let (page, pages) = (Bytes::from(page), |count, page: &Bytes| vec![page.clone(); count]);
+    let kept = |rig: &mut Rig| {
+        rig.settle();
+        let query = trail::Query::to(trail::Purpose::Copy);
+        let view = rig.reader.snapshot();
+        let found = trail::Search { query, pages: 0..u64::MAX }.run(&view).unwrap();
+        assert!(!found.is_broken);
+        (found.copies.len(), trail::Ledger::reach(&view).unwrap().0)
+    };
+    rig.execute(pages(1, &page));
+    let own = kept(&mut rig);
+    for run in [1, 2] {
+        take(&mut rig, run, begin(run - 1)).unwrap();
+        take(&mut rig, run, Step::Trail(LoadTrail { pages: pages(300, &page) })).unwrap();
+        assert_eq!(kept(&mut rig).0, 301);
+    }
+    while take(&mut rig, 2, Step::Clear(true)).unwrap().phase() != Phase::Cleared {}
+    assert_eq!(kept(&mut rig), own, "the pages of a cleared load stay");
 }

@@ -19,4 +19,5 @@ mod model;
 mod rig;
 mod sealing;
 mod watch;
+mod witnesses;
 mod work;

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, HashSet};
+use std::collections::{BTreeMap, BinaryHeap, HashSet};
 use std::io::{BufWriter, Stdout, Write, stdout};
 use std::net::IpAddr;
 
@@ -10,17 +10,35 @@ use anyhow::Result;
 use backup::Time;
 use config::KeyId;
 use serde::Serialize;
-use trail::{Action, Event, Keys, Outcome, Page, Touch, Who};
+use trail::{Action, Event, Keys, Outcome, Page, Tally, Touch, Who};
 
 /// So many lines wait to be sorted, in some 150 MB. A page that is later than that stays out of order.
 const SORTED_MAX: usize = 500_000;
 
 pub struct Lines {
-    /// By time, and then in the order they were read.
-    waiting: BinaryHeap<Reverse<(u64, u64, String)>>,
+    waiting: BinaryHeap<Reverse<Waiting>>,
+    /// The best that is known of each witnessed call, by its time, keeper and serial.
+    best: BTreeMap<(u64, usize, u16), Knowledge>,
+    keepers: Vec<String>,
     count: u64,
     pages: HashSet<u128>,
     out: BufWriter<Stdout>,
+}
+
+/// Lines go by time, and then in the order they were read. A witnessed call has the time at which it
+/// began, so it follows the others of that millisecond.
+type Waiting = (u64, Option<Twin>, u64, String);
+
+/// Whether a write was saved, and at which revision.
+type Knowledge = (bool, i64);
+
+/// A write whose keeper got no answer is recorded both by that keeper and by the leader. Only the
+/// event that knows more is shown.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Twin {
+    keeper: usize,
+    serial: u16,
+    knowledge: Knowledge,
 }
 
 #[derive(Serialize)]
@@ -55,6 +73,8 @@ impl Lines {
     pub fn new() -> Self {
         Self {
             waiting: BinaryHeap::new(),
+            best: BTreeMap::new(),
+            keepers: Vec::new(),
             count: 0,
             pages: HashSet::new(),
             out: BufWriter::new(stdout()),
@@ -64,17 +84,21 @@ impl Lines {
     /// Returns the latest time among them.
     pub fn add(&mut self, pages: &[Page]) -> Result<u64> {
         let mut latest_ms = 0;
-        for page in pages.iter().filter(|page| self.pages.insert(page.id)) {
+        for page in pages {
+            if !self.pages.insert(page.id) {
+                continue;
+            }
             for (who, events) in &page.sheets {
                 for event in Event::all(events) {
                     let event = event?;
                     let (time_ms, touches) = (event.ending.time_ms, &event.call.touches);
                     latest_ms = latest_ms.max(time_ms);
+                    let twin = self.note_twin(page, &event);
                     for touch in touches.iter().map(Some).chain(touches.is_empty().then_some(None))
                     {
                         let line = serde_json::to_string(&Line::new(page, who, &event, touch))?;
                         self.count += 1;
-                        self.waiting.push(Reverse((time_ms, self.count, line)));
+                        self.waiting.push(Reverse((time_ms, twin, self.count, line)));
                     }
                 }
             }
@@ -89,11 +113,31 @@ impl Lines {
 
     fn print_down_to(&mut self, left: usize) -> Result<()> {
         while self.waiting.len() > left
-            && let Some(Reverse((.., line))) = self.waiting.pop()
+            && let Some(Reverse((time_ms, twin, _, line))) = self.waiting.pop()
         {
-            writeln!(self.out, "{line}")?;
+            let is_outdone =
+                |it: Twin| self.best.get(&(time_ms, it.keeper, it.serial)) > Some(&it.knowledge);
+            if !twin.is_some_and(is_outdone) {
+                writeln!(self.out, "{line}")?;
+            }
+        }
+        while self.best.len() > SORTED_MAX {
+            self.best.pop_first();
         }
         Ok(())
+    }
+
+    fn note_twin(&mut self, page: &Page, Event { ending, .. }: &Event) -> Option<Twin> {
+        let Tally::Serial(serial) = ending.tally else { return None };
+        let keeper = self.keepers.iter().position(|it| *it == page.keeper).unwrap_or_else(|| {
+            self.keepers.push(page.keeper.clone());
+            self.keepers.len() - 1
+        });
+        let knowledge =
+            (matches!(ending.outcome, Outcome::Ok | Outcome::CompareFailed), ending.revision);
+        let best = self.best.entry((ending.time_ms, keeper, serial)).or_default();
+        *best = knowledge.max(*best);
+        Some(Twin { keeper, serial, knowledge })
     }
 }
 
@@ -122,7 +166,7 @@ impl<'a> Line<'a> {
             keys,
             outcome: ending.outcome,
             revision: Some(ending.revision).filter(|&it| it > 0),
-            count: ending.records,
+            count: ending.tally.count(),
         }
     }
 }

@@ -1,0 +1,85 @@
+//! Makes pages of the events that saved writes have left in a shard's [`Queue`].
+
+use std::time::Duration;
+
+use keeper::State;
+use keeper_server::{Command, Host};
+use paxos::ShardId;
+use store::{ClientId, Reader};
+use tokio::time::{Instant, sleep};
+use trail::Queue;
+
+use super::scribe::{GATHERING_TIME, POLL_INTERVAL, execute, is_writable};
+use crate::readers::off_thread;
+
+/// So many rows are folded before their time.
+const EARLY_ROWS: u64 = 2048;
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+/// Whenever this keeper leads `shard`.
+pub async fn fold_in_time(host: Host, shard: ShardId) {
+    let mut empty_at = Instant::now();
+    loop {
+        match as_leader(&host, shard).await {
+            Some((store, queue)) if queue.first < queue.end => {
+                let is_due =
+                    empty_at.elapsed() >= GATHERING_TIME || queue.end - queue.first >= EARLY_ROWS;
+                if is_due
+                    && let began = Instant::now()
+                    && fold(&host, shard, store, queue.end).await
+                {
+                    empty_at = began;
+                    continue;
+                }
+            }
+            _ => empty_at = Instant::now(),
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Returns once every write that was saved before the call is in a page, unless this keeper is too
+/// far behind to tell. A leader never is.
+pub async fn fold_all(host: &Host, shard: ShardId) {
+    while let Some(read) = host.read(shard).await {
+        if let Ok(store) = read.map(|it| it.into_reader())
+            && let Some(queue) = queue_in(&store).await
+            && fold(host, shard, store, queue.end).await
+        {
+            return;
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+async fn as_leader(host: &Host, shard: ShardId) -> Option<(Reader, Queue)> {
+    let keeper = host.shards().remove(&shard).filter(|it| it.status().state == State::Leader)?;
+    let store = keeper.look().await.filter(|it| it.has_all_rows())?;
+    queue_in(&store).await.map(|queue| (store, queue))
+}
+
+async fn queue_in(store: &Reader) -> Option<Queue> {
+    let store = store.clone();
+    off_thread(move || Queue::of(&store.snapshot()).ok()).await
+}
+
+/// Returns whether it has got through the rows before `end`.
+async fn fold(host: &Host, shard: ShardId, mut store: Reader, end: u64) -> bool {
+    loop {
+        let compose = move || {
+            let view = store.snapshot();
+            let queue = Some(Queue::of(&view)?).filter(|it| it.first < end);
+            queue.map(|it| it.fold_command(&view, rand::random)).transpose()
+        };
+        let body = match off_thread(compose).await {
+            Ok(Some(body)) if host.shards().get(&shard).is_some_and(is_writable) => body,
+            outcome => return matches!(outcome, Ok(None)),
+        };
+        let command = Command::new(ClientId::default(), u64::MAX, |to| to.extend(body));
+        if execute(host, shard, &command).await.is_err() {
+            return false;
+        }
+        let Some(Ok(snapshot)) = host.read(shard).await else { return false };
+        store = snapshot.into_reader();
+    }
+}

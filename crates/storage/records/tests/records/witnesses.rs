@@ -1,0 +1,107 @@
+//! The events that writes take into their own slots (K109a, BK20).
+
+use bytes::Bytes;
+use etcd_proto::{DeleteRangeRequest, PutRequest};
+use records::leases::{Actor, Call as LeaseCall};
+use records::{Request, RequestId};
+use store::ClientId;
+use trail::{Action, Call, Ending, Event, Keys, Outcome, Query, Queue, Recorder, Search, Who};
+
+use crate::rig::*;
+
+fn put(key: &str, lease: i64) -> Request {
+    Request::Put(PutRequest { key: bytes(key), lease, ..Default::default() })
+}
+
+/// Sends `requests` in one batch, each with the id that is its key. Returns how many the keeper
+/// has had to record itself.
+fn send(rig: &mut Rig, requests: Vec<(&str, Request)>) -> usize {
+    let recorder = Recorder::default();
+    let book = recorder.book(Who { client: "ward".into(), key_id: 1 });
+    let (mut commands, mut calls) = (Vec::new(), Vec::new());
+    for (key, request) in requests {
+        let keys = [bytes(key)];
+        let mut entry = book.begin(&Call::default().touching(Action::Write, &keys));
+        let (witness, mut command) = (entry.witness("keeper"), Vec::new());
+        witness.encode(&mut command);
+        let id = RequestId::new(("ward", ClientId(1)), &keys[0][..1], &request, &request.message());
+        id.unwrap().encode(&mut command);
+        commands.push([&command[..], &request.encode()].concat().into());
+        calls.push((entry, witness));
+    }
+    for (reply, (mut entry, witness)) in rig.replies(commands).into_iter().zip(calls) {
+        records::decode_reply(witness.open(reply)).unwrap().unwrap();
+        entry.end(Ending::of(Outcome::Ok));
+    }
+    rig.commit();
+    recorder.take(0).iter().map(|it| Event::all(&it.events).count()).sum()
+}
+
+fn fold_command(rig: &Rig) -> Bytes {
+    let view = rig.reader.snapshot();
+    Queue::of(&view).unwrap().fold_command(&view, rand::random).unwrap().into()
+}
+
+/// Each key in the trail with its revision, after those commands.
+fn trail_after(rig: &mut Rig, folds: Vec<Bytes>) -> Vec<(String, i64)> {
+    assert!(rig.execute(folds).iter().all(Result::is_ok));
+    rig.commit();
+    let search = Search { query: Query::default(), pages: 0..u64::MAX };
+    let mut all = Vec::new();
+    for page in search.run(&rig.reader.snapshot()).unwrap().pages {
+        let who = &page.sheets[0].0;
+        assert_eq!((&page.keeper[..], &who.client[..]), ("keeper", "ward"));
+        let events = page.sheets.iter().flat_map(|it| Event::all(&it.1));
+        for Event { call, ending } in events.map(Result::unwrap) {
+            assert_eq!(ending.outcome, Outcome::Ok);
+            for touch in call.touches {
+                let Keys::One(key) = touch.keys else { panic!("each is one key") };
+                all.push((String::from_utf8(key.to_vec()).unwrap(), ending.revision));
+            }
+        }
+    }
+    all
+}
+
+#[test]
+fn a_write_is_recorded_once_by_its_own_slot_and_a_call_that_changes_nothing_by_its_keeper() {
+    let mut rig = Rig::new(FOREVER);
+    assert_eq!(send(&mut rig, vec![("a", put("a", 0)), ("b", put("b", 0))]), 0);
+    let early = fold_command(&rig);
+    let nothing = DeleteRangeRequest { key: bytes("x"), ..Default::default() };
+    let second = vec![("a", put("a", 0)), ("x", Request::DeleteRange(nothing)), ("c", put("c", 0))];
+    assert_eq!(send(&mut rig, second), 2);
+
+    let (first_two, stale) = ([("a".into(), 2), ("b".into(), 3)], fold_command(&rig));
+    assert_eq!(trail_after(&mut rig, vec![early.clone(), early, stale]), first_two);
+    let rest = fold_command(&rig);
+    assert_eq!(trail_after(&mut rig, vec![rest]), [&first_two[..], &[("c".into(), 4)]].concat());
+}
+
+#[test]
+fn the_keys_of_a_revoke_are_recorded_by_the_slot_that_deletes_them() {
+    let mut rig = Rig::new(FOREVER);
+    let command = |call: LeaseCall| {
+        let mut command = Vec::new();
+        call.encode(&mut command);
+        Bytes::from(command)
+    };
+    let grant = LeaseCall::Grant {
+        id: 1,
+        ttl: 60,
+        owner: "ward".into(),
+        takes_any_id: false,
+        is_upgraded_everywhere: true,
+    };
+    let keys = Vec::from_iter((0..2000).map(|it| format!("{it:0200}")));
+    let book = Recorder::default().book(Who { client: "ward".into(), key_id: 1 });
+    let revoker = book.statement("keeper", Call::default()).encode().into();
+    let mut commands = vec![command(grant)];
+    commands.extend(keys.iter().map(|key| put(key, 1).encode()));
+    commands.push(command(LeaseCall::Revoke { id: 1, by: Actor::Administrator, revoker }));
+    let reply = rig.execute(commands).pop().unwrap().unwrap();
+    assert!(records::leases::Reply::decode(&reply).unwrap().keys.is_empty());
+    rig.commit();
+    let fold = fold_command(&rig);
+    assert!(trail_after(&mut rig, vec![fold]).into_iter().map(|it| it.0).eq(keys));
+}

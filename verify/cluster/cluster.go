@@ -256,7 +256,8 @@ func (c *Cluster) configure(options Options) error {
 	return c.openDetours(string(text))
 }
 
-// Retune changes keys of the [tuning] table for these nodes alone, from their next start on.
+// Retune changes keys of the [tuning] table for these nodes alone, from their next start on. A node
+// ignores a quota or reserve that was not committed, so a file with one claims to be of the next version.
 func (nodes Nodes) Retune(tuning map[string]any) error {
 	for _, n := range nodes {
 		var config map[string]any
@@ -265,6 +266,10 @@ func (nodes Nodes) Retune(tuning map[string]any) error {
 			return err
 		}
 		maps.Copy(config["tuning"].(map[string]any), tuning)
+		if tuning["quota_bytes"] != nil || tuning["reserve_bytes"] != nil {
+			version, _ := config["version"].(int64)
+			config["version"] = version + 1
+		}
 		if err := writeTOML(n.config(), config); err != nil {
 			return err
 		}

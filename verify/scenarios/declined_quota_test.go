@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"errors"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -11,27 +12,33 @@ import (
 	"blindlog/verify/cluster"
 )
 
-// K167b: the keepers restart from a file with a quota that was never committed.
+// K167b: the keepers, or three acceptors, restart from a file with a limit that was never committed.
 func TestAQuotaThatIsNotAppliedStopsNoPut(t *testing.T) {
 	t.Parallel()
 	const first = `history_age = "1h"`
 	d := deploy(t, deploymentOptions{tuning: first})
 	client := d.client(d.admin)
 	d.check(d.ledger(3).writeAll(client, time.Minute))
-	d.kill(allKeepers...)
-	for _, name := range allKeepers {
-		d.editFile(d.folder(name, "cluster.toml"), func(text string) string {
-			return strings.Replace(text, first, first+"\nquota_bytes = '1KiB'", 1)
+	for _, machines := range [][]string{allKeepers, {"acceptor-1", "acceptor-3", "acceptor-5"}} {
+		d.kill(machines...)
+		for _, name := range machines {
+			d.editFile(d.folder(name, "cluster.toml"), func(text string) string {
+				return strings.Replace(text, first, first+"\nquota_bytes = '1KiB'\nreserve_bytes = '100TB'", 1)
+			})
+		}
+		d.start(machines...)
+		var err error
+		d.within(cluster.Patience, func() bool {
+			err = d.put(client, "any", "")
+			return err == nil || errors.Is(err, rpctypes.ErrNoSpace)
 		})
+		if err != nil || !d.within(cluster.Patience, d.isHealthy) {
+			t.Fatalf("a limit that was never committed is in force at %v (%v)", machines, err)
+		}
 	}
-	d.start(allKeepers...)
-	var err error
-	d.within(cluster.Patience, func() bool {
-		err = d.put(client, "any", "")
-		return err == nil || errors.Is(err, rpctypes.ErrNoSpace)
-	})
-	if errors.Is(err, rpctypes.ErrNoSpace) {
-		t.Fatal("a quota that was never committed stops puts")
-	}
-	d.check(err)
+}
+
+// ofNextVersion makes a node run by its file's limits, as it does until it has heard of that version.
+func ofNextVersion(text string) string {
+	return "version = 1\n" + regexp.MustCompile(`(?m)^version = 0\b.*\n`).ReplaceAllString(text, "")
 }

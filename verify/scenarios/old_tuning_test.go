@@ -81,7 +81,7 @@ func TestNodesThatStartEmptyTakeTheCommittedQuota(t *testing.T) {
 	d.check(ledger.writeAll(d.client(d.admin), time.Minute))
 }
 
-// The limit stops puts at once, but it takes `apply` for it to cost the history.
+// In a file of a version that the node has not heard of, the limit stops puts at once, but it takes `apply` for it to cost the history.
 func TestALimitThatIsNotAppliedErasesNoHistory(t *testing.T) {
 	t.Parallel()
 	acceptors := []string{"acceptor-1", "acceptor-3", "acceptor-5"}
@@ -104,7 +104,7 @@ func TestALimitThatIsNotAppliedErasesNoHistory(t *testing.T) {
 			limit := func(text string) string { return strings.Replace(text, first, first+"\n"+it.line, 1) }
 			d.kill(it.machines...)
 			for _, name := range it.machines {
-				d.editFile(d.folder(name, "cluster.toml"), limit)
+				d.editFile(d.folder(name, "cluster.toml"), func(text string) string { return ofNextVersion(limit(text)) })
 			}
 			d.start(it.machines...)
 			await := func(want error, request func(context.Context) error) {

@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -128,8 +127,6 @@ func commitTinyQuota(t *trial.Trial) {
 	output, err := exec.Command(cluster.Binary(), "apply", "--yes", "--config", t.Config()).CombinedOutput()
 	t.Require(err == nil && strings.Contains(string(output), "1KiB"), "apply (%v): %s", err, output)
 	for _, node := range t.Nodes {
-		edit(filepath.Join(t.Dir, node.Name+".toml"), func(text string) string {
-			return "version = 1\n" + regexp.MustCompile(`(?m)^version = 0\n`).ReplaceAllString(text, "")
-		})
+		edit(filepath.Join(t.Dir, node.Name+".toml"), ofNextVersion)
 	}
 }

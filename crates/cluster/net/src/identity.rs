@@ -103,8 +103,19 @@ impl Identity {
     /// This node's: what it started with, until a later version is committed. An edit of its file
     /// does not count, since it may never be applied.
     pub fn tuning(&self) -> Tuning {
-        let cluster = self.tuned_by();
-        cluster.tuning_of(cluster.node(&self.node.name).unwrap_or(&self.node))
+        self.tuning_in(&self.tuned_by())
+    }
+
+    /// This node's by `file`. Unless that is of a later version than the node has heard of, a quota or
+    /// reserve that is tighter than the committed one is an edit that was not applied, and does not count.
+    pub fn tuning_in(&self, file: &Cluster) -> Tuning {
+        let mut tuning = file.tuning_of(file.node(&self.node.name).unwrap_or(&self.node));
+        if self.view().committed().is_some_and(|it| it.version >= file.version) {
+            let (reserve_bytes, quota_bytes) = self.committed_limits();
+            tuning.reserve_bytes = tuning.reserve_bytes.min(reserve_bytes);
+            tuning.quota_bytes = tuning.quota_bytes.zip(quota_bytes).map(|(own, it)| own.max(it));
+        }
+        tuning
     }
 
     /// The file that [`Self::tuning`] comes from.

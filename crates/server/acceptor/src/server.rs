@@ -102,7 +102,7 @@ pub async fn start(cluster: Cluster, name: &str) -> anyhow::Result<Running> {
     (cluster.node(name).and_then(|node| node.share))
         .with_context(|| format!("{} has no acceptor called {name}", cluster.path().display()))?;
     let (identity, servers) = (Identity::load(&cluster, name)?, Servers::default());
-    let reserve_bytes = cluster.tuning_of(identity.node()).reserve_bytes;
+    let reserve_bytes = identity.tuning_in(&cluster).reserve_bytes;
     let account = Account::with_ballast(&cluster.data_dir(name), reserve_bytes);
     account.note_committed_limits(identity.committed_limits());
     let listener = net::listen(&identity, status_of(&identity, &servers, &account)).await?;
@@ -241,7 +241,7 @@ impl Host {
         let node = self.identity.node();
         let seat = Seat { cluster: cluster.id, shard, number: node.share.expect("an acceptor") };
         let folder = cluster.shard_dir(&node.name, shard);
-        let tuning = cluster.tuning_of(cluster.node(&node.name).unwrap_or(node));
+        let tuning = self.identity.tuning_in(cluster);
         let own_part = |bytes: u64| {
             // A file then spans as many slots as a keeper's does.
             let bytes = match cluster.sharing {

@@ -87,7 +87,7 @@ pub async fn prepare<M: StateMachine>(
     let (file, keeper) = (cluster.clone(), name.to_owned());
     let unlock = move || disk_key::unlock(&file, &keeper, &disk_key);
     let keyring = tokio::task::spawn_blocking(unlock).await??;
-    let reserve_bytes = cluster.tuning_of(identity.node()).reserve_bytes;
+    let reserve_bytes = identity.tuning_in(&cluster).reserve_bytes;
     let account = store::Account::with_ballast(&cluster.data_dir(name), reserve_bytes);
     account.note_committed_limits(identity.committed_limits());
     let host = Host(Arc::new(Shared {

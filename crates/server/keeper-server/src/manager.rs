@@ -149,7 +149,8 @@ impl ShardManager {
         let (cluster, shard, own) =
             (view.latest(), self.shard, self.factory.host.identity().node());
         let node = cluster.node(&own.name).unwrap_or(own);
-        let (tuning, shards) = (cluster.tuning_of(node), cluster.shards().len() as u64);
+        let (tuning, shards) =
+            (self.factory.host.identity().tuning_in(cluster), cluster.shards().len() as u64);
         let machine = (self.factory.machine)();
         Settings {
             name: node.name.clone(),

@@ -60,7 +60,8 @@ impl Account {
         self.largest_quota_bytes.fetch_max(quota_bytes.unwrap_or(u64::MAX), Relaxed);
     }
 
-    /// A node runs by the limits in its own file, which may be an edit that is never applied.
+    /// A node that had not heard of its file's version runs by the limits there, which may be an edit that is
+    /// never applied.
     pub fn note_committed_limits(&self, (reserve_bytes, quota_bytes): (u64, Option<u64>)) {
         *self.committed.lock() = Some(Limits { reserve_bytes, quota_bytes });
     }

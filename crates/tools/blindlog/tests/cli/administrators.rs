@@ -199,6 +199,11 @@ fn nothing_is_issued_for_a_node_that_another_folder_has_replaced() {
     eventually("a refusal", || {
         stale.run("cert issue acceptor-3").is_err_and(|it| it.contains("has replaced acceptor-3"))
     });
+    eventually("a refusal in a folder whose own certificate has expired", || {
+        stale.run("cert issue client --valid-for 1s").unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(2100));
+        stale.run("cert issue --all").is_err_and(|it| it.contains("has replaced acceptor-3"))
+    });
     stale.run("cert issue acceptor-4 client").unwrap();
     stale.run("fetch").unwrap();
     stale.run("cert issue acceptor-3").unwrap();

@@ -112,6 +112,16 @@ pub async fn run(command: Command) -> Result<()> {
             }
             let issuer = Issuer::of(&cluster)?;
             bundle::check(&cluster)?;
+            // No keeper would answer the questions below to a folder whose own certificate has expired.
+            if let Issuer::Here(authority) = &issuer
+                && names.contains(&pki::CLIENT)
+                && pki::certificate_path(&cluster, pki::CLIENT).exists()
+                && pki::Summary::of_holder(&cluster, pki::CLIENT).is_err()
+            {
+                let latest = with_latest_series(&cluster, &[pki::CLIENT]).await?;
+                authority.issue(&latest, pki::CLIENT, lifetime.get())?;
+                say("This folder's own certificate was not valid, so it was renewed first.");
+            }
             check_none_is_replaced(&cluster, &names).await?;
             let cluster = with_latest_series(&cluster, &names).await?;
             let Issuer::Here(authority) = &issuer else {

@@ -16,14 +16,17 @@ import (
 )
 
 // The disks are read, with all their keys, as they are when `erase` returns. The first erasure meets the
-// files of 0.1.0, and the second a log that has been trimmed. The fixtures have one sharing each.
+// files of 0.1.0, and the second a log that has been trimmed and upgraded. The fixtures have one sharing each.
 func TestNoDiskYieldsARecordOnceEraseHasReturned(t *testing.T) {
 	t.Parallel()
 	for _, fixture := range []string{"stopped", "shards"} {
 		t.Run(fixture, func(t *testing.T) {
 			c := unpack(t, "testdata/a8e91248/"+fixture+".tar.xz")
-			for _, prefix := range Partitions[:2] {
+			for round, prefix := range Partitions[:2] {
 				c.serve(Nodes...)
+				if round > 0 {
+					c.upgrade()
+				}
 				traces := c.tracesOf(prefix)
 				said, err := c.Site.Run("erase", "--prefix", prefix, "--yes", "--config", c.Config())
 				// On a crowded machine a node may miss its second to answer.

@@ -36,3 +36,9 @@ It takes a second build, so it is outside `./check`. The rule of the hello, the 
 
 Not shown: a change of the data format in a rolling upgrade. `stamp::claim` raises a stamp at the start, which is right for v8, whose upgrade stops all nodes.
 The release that brings v10 must raise it only once its protocol is in force.
+
+## The test's history was too short
+
+Against the real 0.2.0, the test with one shard failed two runs of five: a write that was sent again after a leader's death got ALREADY_EXISTS in place of its answer.
+The test kept 256 KiB of history, which its load turns over in about 40 ms, and the failing write was repeated 250 ms after its first try. An answer whose records are compacted is summed up by design.
+With 32 MiB, eight runs of eight passed, with every answer required in full as before. History is still swept throughout, and the watchers now keep up.

@@ -26,7 +26,9 @@ func TestNoClientNoticesAnUpgradeOrARollback(test *testing.T) {
 	for _, shards := range []int{0, 3} {
 		test.Run(fmt.Sprint(max(shards, 1), " shards"), func(test *testing.T) {
 			test.Setenv("BLINDLOG_BIN", cluster.Binary())
-			options := trial.Options{WAN: true, Roaming: true, Shards: shards, Load: load.Options{Teams: 15, IDs: true}}
+			// A repeated answer needs the records that it names. This keeps those of a few seconds.
+			tuning := map[string]any{"history_bytes": "32MiB"}
+			options := trial.Options{WAN: true, Roaming: true, Shards: shards, Tuning: tuning, Load: load.Options{Teams: 15, IDs: true}}
 			report, err := trial.Run(options, leased.Beside(upgradeAfterARollback))
 			test.Logf("%+v", report)
 			if err != nil {

@@ -14,7 +14,7 @@ use crate::archive::{has_any, is_damage, number_of};
 use crate::entry::Id;
 use crate::pack::{PACKS, Pack};
 use crate::selection::fingerprint;
-use crate::{Archive, Entry, Refusal};
+use crate::{Archive, Entry, Refusal, Time};
 
 pub const HEAD: &str = "head";
 pub const ENTRIES: &str = "entries";
@@ -91,6 +91,32 @@ impl Archive {
             }
         }
         Ok(None)
+    }
+
+    /// The first entry from which on `holds` is true, by bisection. If that one is damaged it gives
+    /// a later one, and the way back from there names the damage.
+    pub(crate) async fn first_with(
+        &self,
+        newest: &Entry,
+        holds: impl Fn(&Entry) -> bool,
+    ) -> Result<Entry> {
+        let (mut low, mut high) = (newest.oldest(), newest.clone());
+        while low < high.number {
+            let middle = u64::midpoint(low, high.number);
+            match self.first_sound((low..=middle).rev()).await? {
+                Some(it) if it.backup != newest.backup => return Err(self.blame_entry(it.number)),
+                Some(it) if holds(&it) => high = it,
+                _ => low = middle + 1,
+            }
+        }
+        Ok(high)
+    }
+
+    /// The latest end of the backup that any entry before `draft` had, and that is not after `date`.
+    pub(crate) async fn last_end_before(&self, draft: &Entry, date: Time) -> Result<Time> {
+        let later = self.first_with(draft, |it| it.spans.end() > Some(date)).await?;
+        let earlier = self.first_sound((draft.oldest()..later.number).rev()).await?;
+        Ok(earlier.and_then(|it| it.spans.end()).unwrap_or_default())
     }
 
     pub(crate) async fn entry(&self, number: u64) -> Result<Entry> {

@@ -1,5 +1,5 @@
 //! The [`Clock`] by which a writer dates what it stores. It is this machine's, unless most keepers
-//! contradict that.
+//! contradict that, plus the lead that [setbacks](crate::setbacks) have given the dates.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -14,12 +14,15 @@ use crate::Time;
 /// Calls go to the keepers in turn, so this is three from each.
 pub const READINGS: usize = 9;
 const SKEW_MAX: Duration = Duration::from_millis(500);
+/// After a smaller step back, ticks just wait for the clocks.
+const SETBACK_MIN: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Clock {
     /// The last of each keeper.
     readings: Mutex<HashMap<String, Reading>>,
     last: Mutex<Time>,
+    lead: Mutex<Duration>,
 }
 
 /// A keeper's clock showed `time` between the two instants.
@@ -50,10 +53,26 @@ impl Clock {
         };
         let ahead = Vec::from_iter(spans().filter(|it| own < it.0 - SKEW_MAX).map(|it| it.0));
         let behind = Vec::from_iter(spans().filter(|it| own > it.1 + SKEW_MAX).map(|it| it.0));
-        // No tick is ever taken back, so one keeper alone cannot put the time forward.
-        let later = ahead.iter().min().filter(|_| ahead.len() >= majority.max(2));
+        // A step back costs times that could be restored, so one keeper alone moves nothing.
+        let majority = majority.max(2);
+        let later = ahead.iter().min().filter(|_| ahead.len() >= majority);
         let earlier = behind.iter().max().filter(|_| behind.len() >= majority);
-        *later.or(earlier).unwrap_or(&own)
+        self.date_of(*later.or(earlier).unwrap_or(&own))
+    }
+
+    /// For a time that a clock shows now.
+    pub fn date_of(&self, time: Time) -> Time {
+        time + *self.lead.lock()
+    }
+
+    pub fn set_lead(&self, lead: Duration) {
+        *self.lead.lock() = lead;
+    }
+
+    /// The last tick, if the clocks have been set back from it.
+    pub fn set_back_from(&self) -> Option<Time> {
+        let last = *self.last.lock();
+        (self.now() + SETBACK_MIN < last).then_some(last)
     }
 
     /// Like [`now`](Self::now), but later than every earlier tick. So ticks give the order of

@@ -14,6 +14,7 @@ use transfer::{Erasures, Landmark};
 
 use crate::Time;
 use crate::pack::{Contents, Pack};
+use crate::setbacks::Setbacks;
 
 pub type Id = [u8; 16];
 
@@ -52,6 +53,8 @@ pub struct Entry {
     /// These two are by shard, for its [lineage](crate::lineage). Only some entries have each landmark.
     pub(crate) landmarks: Vec<Option<Landmark>>,
     pub(crate) note_counts: Vec<u64>,
+    /// All other times in an entry are dates, which these tell from what the clocks showed.
+    pub(crate) setbacks: Setbacks,
 }
 
 /// Begins with a full copy, and needs nothing that is older.
@@ -160,6 +163,16 @@ impl Entry {
         let latest =
             |it: &Progress| it.base.map(|it| it.end.time).max(Some(it.dated.max(it.through)));
         self.shards.iter().filter_map(latest).max().unwrap_or_default()
+    }
+
+    /// The times that can be restored, as an operator names them.
+    pub(crate) fn times(&self, now: Time) -> Spans {
+        self.setbacks.times_of(&self.spans, now)
+    }
+
+    /// The newest time that the backup has, as the clocks showed it.
+    pub(crate) fn end(&self) -> Option<Time> {
+        self.spans.end().map(|it| self.setbacks.shown(it))
     }
 
     /// The number of the oldest entry that a restore of the newest time needs, now or once the scans end.
@@ -341,6 +354,16 @@ impl Spans {
 
     pub fn end(&self) -> Option<Time> {
         self.list.last().map(|it| it.1)
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (Time, Time)> {
+        self.list.iter().copied()
+    }
+}
+
+impl FromIterator<(Time, Time)> for Spans {
+    fn from_iter<T: IntoIterator<Item = (Time, Time)>>(list: T) -> Self {
+        Self { list: list.into_iter().collect(), is_open: false }
     }
 }
 

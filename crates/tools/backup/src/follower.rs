@@ -126,7 +126,7 @@ impl Follower {
             let arrived = clock.now().next();
             Vec::from_iter(changes.into_iter().map(|change| {
                 let written = Time::default() + Duration::from_secs(change.written_before);
-                dated = dated.max(arrived.min(written));
+                dated = dated.max(arrived.min(clock.date_of(written)));
                 Row::new(change, dated)
             }))
         });

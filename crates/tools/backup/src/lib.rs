@@ -33,6 +33,7 @@ mod prefix;
 mod prune;
 mod restore;
 mod selection;
+mod setbacks;
 #[cfg(test)]
 mod tests;
 mod time;

@@ -58,7 +58,7 @@ impl Plan {
         let notes = try_join_all(shards.map(|it| it.note_backup(question))).await?;
         // A writer may have gone on since the plan was made.
         if let Some(noted) = self.newest.noted_end(&notes).filter(|&it| it > self.end())
-            && Some(noted) > self.archive.newest().await?.spans.end()
+            && Some(noted) > self.archive.newest().await?.end()
         {
             bail!(
                 "nothing was changed: {} has been put back to an older state. It had reached {noted}, \

@@ -53,15 +53,19 @@ impl Plan {
     pub async fn make(archive: Archive, at: Option<Time>) -> Result<Self> {
         let End { entry: newest, head, damage, .. } = end(&archive, at).await?;
         let lost_head = head.filter(|it| it.number > newest.number);
-        let (spans, place) = (&newest.spans, &archive.place);
-        let Some(time) = at.or(spans.end()) else { bail!("{place} is incomplete. {spans}") };
-        ensure!(spans.contains(time), "{place} cannot restore {time}. {spans}");
+        let now = Time::now();
+        let (spans, place) = (newest.times(now), &archive.place);
+        let Some(time) = at.or(newest.end()) else { bail!("{place} is incomplete. {spans}") };
+        ensure!(at.is_none() || spans.contains(time), "{place} cannot restore {time}. {spans}");
+        let at = at.map(|it| newest.setbacks.date_of(it, now));
 
         let times = Vec::from_iter(newest.shards.iter().map(|it| at.unwrap_or(it.through)));
         let tops = times.iter().enumerate().map(async |(shard, &time)| {
             match newest.shards[shard].base.is_some_and(|it| at.is_none() && it.end.time <= time) {
                 true => Ok(newest.clone()),
-                false => first_through(&archive, &newest, shard, time).await,
+                false => {
+                    archive.first_with(&newest, |it| has_all_of(&it.shards[shard], time)).await
+                }
             }
         });
         let tops = try_join_all(tops).await?;
@@ -85,7 +89,7 @@ impl Plan {
 
     /// The last time that the backup can restore.
     pub fn end(&self) -> Time {
-        self.newest.spans.end().unwrap_or(self.time)
+        self.newest.end().unwrap_or(self.time)
     }
 
     /// The records of a given time are restored whatever else is damaged.
@@ -124,12 +128,12 @@ impl ShardPlan {
 async fn end(archive: &Archive, at: Option<Time>) -> Result<End> {
     loop {
         let mut end = archive.end().await?;
-        let spans = &end.entry.spans;
+        let spans = end.entry.times(Time::now());
         if let Some(error) = end.damage.take_if(|_| !at.is_some_and(|at| spans.contains(at))) {
             return Err(error);
         }
         let is_recent = at.is_some_and(|at| (at - LAG_MAX..at + LAG_MAX).contains(&Time::now()));
-        if spans.end() >= at || end.entry.writer.is_none() || !is_recent {
+        if end.entry.end() >= at || end.entry.writer.is_none() || !is_recent {
             return Ok(end);
         }
         sleep(POLL_INTERVAL).await;
@@ -140,26 +144,6 @@ async fn end(archive: &Archive, at: Option<Time>) -> Result<End> {
 fn has_all_of(shard: &Progress, time: Time) -> bool {
     let serves = |it: Base| it.end.time <= time && it.end.revision <= shard.revision;
     shard.through >= time || shard.dated > time && shard.base.is_some_and(serves)
-}
-
-/// The first entry in which `shard` reaches `time`, by bisection. If that one is damaged it gives a
-/// later one, and the way back from there names the damage.
-async fn first_through(
-    archive: &Archive,
-    newest: &Entry,
-    shard: usize,
-    time: Time,
-) -> Result<Entry> {
-    let (mut low, mut high) = (newest.oldest(), newest.clone());
-    while low < high.number {
-        let middle = u64::midpoint(low, high.number);
-        match archive.first_sound((low..=middle).rev()).await? {
-            Some(it) if it.backup != newest.backup => return Err(archive.blame_entry(it.number)),
-            Some(it) if has_all_of(&it.shards[shard], time) => high = it,
-            _ => low = middle + 1,
-        }
-    }
-    Ok(high)
 }
 
 /// Goes back from each shard's top entry to the newest base that had ended by its time.

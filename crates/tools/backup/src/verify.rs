@@ -11,7 +11,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::pack::Pack;
 use crate::selection::PACKS_AT_ONCE;
-use crate::{Archive, Plan, Refusal, Say, Spans, spawn};
+use crate::{Archive, Plan, Refusal, Say, Spans, Time, spawn};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 const FLAWS_NAMED_MAX: usize = 100;
@@ -57,6 +57,6 @@ pub async fn verify(archive: Archive, say: Say) -> Result<Verified> {
         cluster: paxos::ClusterId(newest.cluster),
         bytes,
         records,
-        spans: newest.spans.clone(),
+        spans: newest.times(Time::now()),
     })
 }

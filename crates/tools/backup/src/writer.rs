@@ -171,7 +171,7 @@ pub async fn back_up(
         outcome = writer.persist() => outcome?,
         () = overdue => bail!(INTERRUPTED),
     }
-    Ok((writer.bytes, writer.draft.spans))
+    Ok((writer.bytes, writer.draft.times(Time::now())))
 }
 
 const INTERRUPTED: &str = "interrupted before the backup was up to date; run it again to go on";
@@ -204,7 +204,7 @@ impl Writer {
         let cluster = Cluster::load(self.config.file.path())?;
         self.sources = Source::of_each_shard(&cluster)?;
         self.begin().await?;
-        flush_trail(&cluster, self.options.say).await;
+        _ = tokio::join!(flush_trail(&cluster, self.options.say), self.config.fetch());
         let mut chores = (
             spawn(self.keep_noting()).boxed(),
             spawn(self.keep_pruning()),
@@ -251,7 +251,9 @@ impl Writer {
         };
         self.lineages = Lineage::load(&self.archive, &self.draft).await?.into();
         self.check_logs().await?;
+        self.clock.set_lead(self.draft.setbacks.lead());
         self.clock.stay_after(self.draft.latest_time());
+        self.allow_for_setback().await?;
         if is_first_try {
             self.began = self.clock.tick().next();
         }
@@ -282,6 +284,24 @@ impl Writer {
         Ok(())
     }
 
+    /// Otherwise all changes would get one date, until the clocks were back where they had been.
+    async fn allow_for_setback(&mut self) -> Result<()> {
+        if self.clock.set_back_from().is_none() {
+            return Ok(());
+        }
+        let sure = self.archive.last_end_before(&self.draft, self.clock.now()).await?;
+        let Some(latest) = self.clock.set_back_from() else { return Ok(()) };
+        let (setbacks, present) = (&mut self.draft.setbacks, self.clock.now());
+        (self.options.say)(format!(
+            "The clocks have gone back from {} to {}. Going on from there.",
+            setbacks.shown(latest),
+            setbacks.shown(present)
+        ));
+        setbacks.add(sure, latest, present);
+        self.clock.set_lead(setbacks.lead());
+        Ok(())
+    }
+
     /// Refuses a cluster that has begun again, or gone back, under the same configuration.
     async fn check_logs(&mut self) -> Result<()> {
         let notes = try_join_all(self.notifier().tell(None)).await?;
@@ -292,7 +312,7 @@ impl Writer {
         let landmarks = Vec::from_iter(self.lineages.iter().map(|it| it.landmark.lock().clone()));
         try_join_all(self.sources.iter().zip(&landmarks).map(|(it, mark)| it.check_history(mark)))
             .await?;
-        if let Some(time) = noted.filter(|&it| Some(it) > self.draft.spans.end()) {
+        if let Some(time) = noted.filter(|&it| Some(it) > self.draft.end()) {
             (self.options.say)(format!(
                 "{} has gone back to an older state: it had reached {time}. Making up for that.",
                 self.archive.place
@@ -373,6 +393,7 @@ impl Writer {
                     while seen[shard].pop_front_if(|it| self.draft.reach(shard, *it)).is_some() {}
                 }
                 _ = ticks.tick() => {
+                    self.allow_for_setback().await?;
                     let rest = if self.options.follows { COPY_PAUSE_MIN } else { Duration::ZERO };
                     if self.draft.is_generation_due(self.options.keep.map(|it| it.max(rest)), self.clock.now()) {
                         return Ok(Turn::GenerationDue);
@@ -456,7 +477,7 @@ impl Writer {
             "the cluster changes faster than the backup can follow; give it a faster link or disk, \
              or raise history_bytes"
         );
-        let since = self.draft.spans.end().map_or("its start".to_owned(), |it| it.to_string());
+        let since = self.draft.end().map_or("its start".to_owned(), |it| it.to_string());
         (self.options.say)(format!(
             "Shard {shard} has dropped history that the backup lacks. Taking a difference: the \
              times from {since} until that is finished cannot be restored."
@@ -470,7 +491,12 @@ impl Writer {
         // An older copy goes only once this one is known to be there, and both clocks call it old.
         match self.options.keep.filter(|_| self.is_whole && self.draft.is_generation_whole()) {
             Some(Duration::ZERO) => self.draft.forget_before(Time(u64::MAX)),
-            Some(keep) => self.draft.forget_before(self.draft.written.min(Time::now()) - keep),
+            Some(keep) => {
+                let Entry { setbacks, written, .. } = &self.draft;
+                let (keepers, own) = (setbacks.shown(*written), Time::now());
+                let cutoff = setbacks.date_of(keepers.min(own) - keep, keepers.max(own));
+                self.draft.forget_before(cutoff)
+            }
             None => false,
         };
         self.config.reread().await;
@@ -505,7 +531,8 @@ impl Writer {
 
     fn reach(&self) -> Option<(Time, Time)> {
         let end = self.draft.spans.end().filter(|&end| self.is_whole && end >= self.began)?;
-        Some((end, end.min(self.clock.now()) + self.options.stale_after))
+        let [end, now] = [end, self.clock.now()].map(|it| self.draft.setbacks.shown(it));
+        Some((end, end.min(now) + self.options.stale_after))
     }
 
     fn notifier(&self) -> Notifier {

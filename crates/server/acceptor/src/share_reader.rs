@@ -56,6 +56,8 @@ struct State {
     damaged: RangeSet<Slot>,
     /// The slots, trimmed or not, of which a fragment is damaged or missing.
     incomplete: RangeSet<Slot>,
+    /// Whether damage has been found since the device was last seen to serve a read.
+    doubts_device: bool,
     space: Space,
     is_learner: bool,
     /// What has been let into the last room since there was other room.
@@ -131,12 +133,24 @@ impl ShareReader {
             chain,
             damaged,
             incomplete,
+            doubts_device: false,
             space: Space::default(),
             is_learner: false,
             last_taken_bytes: 0,
             newest_taken_bytes: 0,
         };
         Self { seat, log, fragments, state: Arc::new(Mutex::new(state)) }
+    }
+
+    /// False while the device serves no read at all. An answer or a scrub would then call sound
+    /// shares missing, and the leader would name this acceptor for good.
+    pub fn can_read(&self) -> bool {
+        if !std::mem::take(&mut self.state_with_news().doubts_device) {
+            return true;
+        }
+        let can_read = self.log.check_readable().is_ok();
+        self.state.lock().doubts_device |= !can_read;
+        can_read
     }
 
     pub fn answer(&self, session: Session, read: Read) -> Result<Reply> {
@@ -181,6 +195,9 @@ impl ShareReader {
 
     /// Checks about `bytes_max` of fragments. Returns where to go on from, or None after the last.
     pub fn scrub_fragments(&self, from: Address, bytes_max: usize) -> Result<Option<Address>> {
+        if !self.can_read() {
+            return Ok(Some(from));
+        }
         Ok(Some(self.fragments.scrub(from, bytes_max)?.end).filter(|&next| next < Address::END))
     }
 
@@ -195,6 +212,9 @@ impl ShareReader {
 
     /// Checks about `bytes_max` from the start of `slots`, and returns where to go on from.
     pub fn scrub(&self, slots: Range<Slot>, bytes_max: usize) -> Result<Slot> {
+        if !self.can_read() {
+            return Ok(slots.start);
+        }
         Ok(self.read(slots, |entries| self.log.scrub(entries, bytes_max))?.slots.end)
     }
 
@@ -347,12 +367,14 @@ impl ShareReader {
         if !slots.is_empty() && state.damaged.len() < DAMAGED_RANGES_MAX {
             state.damaged.insert(slots);
         }
+        state.doubts_device = true;
     }
 
     fn state_with_news(&self) -> MutexGuard<'_, State> {
         let mut state = self.state.lock();
-        let damaged = self.fragments.take_damaged().into_iter();
-        state.note_incomplete(damaged.map(|it| it.slot..it.slot + 1));
+        let damaged = self.fragments.take_damaged();
+        state.doubts_device |= !damaged.is_empty();
+        state.note_incomplete(damaged.into_iter().map(|it| it.slot..it.slot + 1));
         state
     }
 

@@ -126,7 +126,9 @@ pub fn write(
 }
 
 pub fn fetch(share_reader: ShareReader, fetches: Receiver<Fetch>) -> Result<()> {
-    for Fetch { session, read, replies } in fetches {
+    // The leader asks again, as for any message that is lost.
+    for Fetch { session, read, replies } in fetches.into_iter().filter(|_| share_reader.can_read())
+    {
         let damaged_before = share_reader.damaged_slots();
         replies.send(share_reader.answer(session, read)?);
         report_damage(&share_reader, damaged_before);

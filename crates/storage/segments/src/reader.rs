@@ -82,6 +82,10 @@ impl Reader {
         self.catalog.lock().span.clone()
     }
 
+    pub fn check_readable(&self) -> Result<(), Unreadable> {
+        unreadable::check_readable(&*self.disk)
+    }
+
     pub fn bytes_on_disk(&self) -> u64 {
         self.catalog.lock().bytes_on_disk()
     }

@@ -56,6 +56,21 @@ fn a_start_loses_nothing_whichever_of_its_reads_fail() {
     }
 }
 
+/// TG1.
+#[test]
+fn a_device_that_serves_nothing_is_not_asked_again_until_it_does() {
+    let history = filled();
+    let reader = history.node.storage.share_reader();
+    let span = reader.span();
+    history.disk.fail_reads(0..u64::MAX);
+    assert!(reader.fetch(span.start..span.start + 1).unwrap().shares.is_empty());
+    assert!(!reader.can_read());
+    assert_eq!(reader.scrub(span.clone(), usize::MAX).unwrap(), span.start);
+    assert_eq!(reader.damaged_slots(), 1);
+    history.disk.fail_reads(0..0);
+    assert!(reader.can_read());
+}
+
 #[test]
 fn the_scrub_and_cleaning_lose_nothing_whichever_of_their_reads_fail() {
     let with_garbage = || {

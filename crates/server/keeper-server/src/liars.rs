@@ -32,11 +32,9 @@ type Entries = BTreeMap<MemberId, Entry>;
 pub(crate) async fn keep_liars_named(host: &Host) -> Infallible {
     let identity = host.identity();
     let path = identity.cluster().data_dir(&identity.node().name).join(FILE);
-    let mut entries = load(&path).unwrap_or_else(|error| {
-        tracing::warn!("ignoring {}: {error}", path.display());
-        Entries::new()
-    });
-    let (mut saved, mut has_complained) = (entries.len(), false);
+    let (mut entries, mut has_complained) = (Entries::new(), false);
+    // How many the file has. It is not written before it has been read.
+    let mut saved = None;
     loop {
         for keeper in host.shards().into_values() {
             let status = keeper.status();
@@ -50,12 +48,10 @@ pub(crate) async fn keep_liars_named(host: &Host) -> Infallible {
                 }
             }
         }
-        if saved < entries.len() {
-            match save(path.clone(), &entries).await {
-                Ok(()) => (saved, has_complained) = (entries.len(), false),
-                Err(_) if std::mem::replace(&mut has_complained, true) => {}
-                Err(error) => tracing::warn!("cannot record a liar: {error}"),
-            }
+        match reconcile(&path, &mut entries, saved).await {
+            Ok(count) => (saved, has_complained) = (Some(count), false),
+            Err(_) if std::mem::replace(&mut has_complained, true) => {}
+            Err(error) => tracing::warn!("trying {} again: {error}", path.display()),
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
@@ -67,14 +63,53 @@ fn lasting_offence(status: &Status, position: AcceptorId) -> Option<Offence> {
     (liar.offence != Offence::IgnoredChallenges).then_some(liar.offence)
 }
 
-fn load(path: &Path) -> Result<Entries> {
-    match std::fs::read(path) {
+/// Reads the file unless that has been done, or else saves what is new. Returns how many it has.
+async fn reconcile(path: &Path, entries: &mut Entries, saved: Option<usize>) -> Result<usize> {
+    match saved {
+        None => {
+            let stored = load(path).await?;
+            let count = stored.len();
+            entries.extend(stored);
+            Ok(count)
+        }
+        Some(count) if count == entries.len() => Ok(count),
+        Some(_) => save(path.into(), entries).await.map(|()| entries.len()),
+    }
+}
+
+/// Only damage is passed over. A file that cannot be read may be sound.
+async fn load(path: &Path) -> Result<Entries> {
+    match tokio::fs::read(path).await {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Entries::new()),
-        text => Ok(serde_json::from_slice(&text?)?),
+        text => Ok(serde_json::from_slice(&text?).unwrap_or_else(|error| {
+            tracing::warn!("ignoring {}: {error}", path.display());
+            Entries::new()
+        })),
     }
 }
 
 async fn save(path: PathBuf, entries: &Entries) -> Result<()> {
     let text = serde_json::to_string_pretty(entries)? + "\n";
     Ok(tokio::task::spawn_blocking(move || net::pki::write_whole(&path, &text, 0o600)).await??)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_file_that_could_not_be_read_is_read_later_and_loses_no_liar() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join(FILE);
+        let liar =
+            |id| (MemberId(id), Entry { name: String::new(), offence: Offence::ForgedShare });
+        std::fs::create_dir(&path).unwrap();
+        let mut entries = Entries::from([liar(1)]);
+        assert!(reconcile(&path, &mut entries, None).await.is_err());
+        std::fs::remove_dir(&path).unwrap();
+        save(path.clone(), &Entries::from([liar(2)])).await.unwrap();
+        let saved = reconcile(&path, &mut entries, None).await.ok();
+        reconcile(&path, &mut entries, saved).await.unwrap();
+        assert_eq!(load(&path).await.unwrap().len(), 2);
+    }
 }

@@ -47,7 +47,7 @@ pub struct Tuning {
     /// How long the leader gathers commands for one batch.
     #[serde(deserialize_with = "units::delay")]
     pub batch_interval: Duration,
-    #[serde(deserialize_with = "units::size")]
+    #[serde(deserialize_with = "units::batch_size")]
     pub batch_bytes_max: usize,
     /// 1 turns batching off.
     #[serde(deserialize_with = "units::count")]

@@ -35,6 +35,12 @@ pub fn file_size<'de, D: Deserializer<'de>>(input: D) -> Result<u64, D::Error> {
         .ok_or_else(|| Error::custom(r#"write a size of at most "1GiB""#))
 }
 
+/// A batch and the transaction that ends it must fit in one frame of 128 MiB. A larger size is
+/// lowered and not refused, since a log may have committed it.
+pub fn batch_size<'de, D: Deserializer<'de>>(input: D) -> Result<usize, D::Error> {
+    size(input).map(|bytes: usize| bytes.min(32 << 20))
+}
+
 pub fn some_size<'de, D: Deserializer<'de>>(input: D) -> Result<Option<u64>, D::Error> {
     size(input).map(Some)
 }

@@ -51,6 +51,12 @@ fn a_reserve_too_small_for_a_batch_is_raised() {
 }
 
 #[test]
+fn a_batch_is_closed_before_it_outgrows_a_frame() {
+    let cluster = parse(&edited(&[("[tuning]", "[tuning]\nbatch_bytes_max = '256MiB'")]));
+    assert_eq!(cluster.tuning.batch_bytes_max, 32 << 20);
+}
+
+#[test]
 fn the_dev_cluster_is_larkspur() {
     let cluster = parse(&DEV.to_toml());
     assert_eq!((cluster.id, cluster.sharing), (DEV.id, Sharing::Ssms));

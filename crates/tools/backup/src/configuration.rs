@@ -16,7 +16,7 @@ use crate::{Archive, Entry, Plan, Say};
 const FETCH_INTERVAL: Duration = Duration::from_secs(5);
 const FETCH_PATIENCE: Duration = Duration::from_secs(5);
 
-/// The writer's own file, unless another administrator has committed a later version.
+/// The one that is committed. The writer's own file may be older, or have edits that are not.
 #[derive(Clone)]
 pub struct LatestConfiguration {
     /// The last that was valid.
@@ -32,7 +32,8 @@ impl LatestConfiguration {
 
     pub fn text(&self) -> String {
         let (version, text) = &*self.committed.borrow();
-        if *version > self.file.version { text } else { self.file.text() }.to_owned()
+        if !text.is_empty() && *version >= self.file.version { text } else { self.file.text() }
+            .to_owned()
     }
 
     /// An editor may be saving the file just now, so one that is not valid is passed over.
@@ -57,10 +58,10 @@ impl LatestConfiguration {
         let mut latest = self.clone();
         async move {
             loop {
-                // The followers report an outage, and each run ends with a fetch of its own.
-                _ = latest.fetch().await;
                 tokio::time::sleep(FETCH_INTERVAL).await;
                 latest.reread().await;
+                // The followers report an outage, and each run ends with a fetch of its own.
+                _ = latest.fetch().await;
             }
         }
     }

@@ -11,7 +11,7 @@ use config::{Cluster, Role};
 use paxos::AcceptorId;
 
 use super::complaints::Complaints;
-use super::untrusted_disk::UntrustedDisk;
+use super::untrusted_disk::{FailedReads, UntrustedDisk};
 use crate::stamp;
 
 /// The share numbers that may lie.
@@ -21,19 +21,21 @@ pub struct NamedFolder {
     /// Of an acceptor.
     pub name: String,
     pub path: PathBuf,
+    pub failed_reads: FailedReads,
 }
 
 impl NamedFolder {
     /// From `NAME=FOLDER`, or from a path that ends in the name. Links are not followed.
     pub fn parse(argument: &Path) -> Result<Self> {
         let stated = argument.to_str().and_then(|it| it.split_once('='));
+        let failed_reads = FailedReads::default();
         let folder = match stated.filter(|(name, _)| !name.contains('/')) {
-            Some((name, path)) => Self { name: name.into(), path: path.into() },
+            Some((name, path)) => Self { name: name.into(), path: path.into(), failed_reads },
             None => {
                 let whole = std::path::absolute(argument)
                     .with_context(|| format!("{} is not a folder", argument.display()))?;
                 let name = whole.file_name().unwrap_or_default().to_string_lossy().into();
-                Self { name, path: argument.into() }
+                Self { name, path: argument.into(), failed_reads }
             }
         };
         ensure!(folder.path.is_dir(), "{} is not a folder", folder.path.display());
@@ -43,7 +45,8 @@ impl NamedFolder {
     /// Of the first shard that it has.
     fn claimed_number(&self, cluster: &Cluster) -> Option<AcceptorId> {
         cluster.shards().iter().find_map(|shard| {
-            let disk = UntrustedDisk::open(&config::shard_folder(&self.path, shard.id)).ok()?;
+            let path = config::shard_folder(&self.path, shard.id);
+            let disk = UntrustedDisk::open(&path, &self.failed_reads).ok()?;
             Some(acceptor::read_hard_state(&disk).ok()?.0.number)
         })
     }

@@ -141,6 +141,19 @@ fn recover(args: Args, complaints: &mut Complaints) -> Result<()> {
         shard_key = shard_key.or(salvaged.shard_key);
         configurations.extend(salvaged.configuration);
     }
+    let failure =
+        |it: &NamedFolder| Some(format!("{} ({})", it.path.display(), it.failed_reads.first()?));
+    let unread = Vec::from_iter(folders.iter().filter_map(failure));
+    let is_enough = |it: &Remains| it.count_read_whole() >= lost.quorums().prepare();
+    if !unread.is_empty() && !shards.iter().all(is_enough) {
+        // It has only what this run wrote, and its list of lost records would be false.
+        fs::remove_dir_all(&args.into)?;
+        bail!(
+            "no cluster was made: reads of {} failed, so acknowledged writes could be missing. Run \
+             this again. For a bad disk, give a copy that has zeros for what cannot be read",
+            unread.join(", ")
+        );
+    }
     ensure!(
         lost_records == 0 || args.delete_lost_records,
         "VALUES ARE MISSING for {}, listed in {}. All else can be salvaged, but no cluster was made. \
@@ -153,6 +166,14 @@ fn recover(args: Args, complaints: &mut Complaints) -> Result<()> {
     if let Some(latest) = &latest {
         let logged = ClusterFile::new(&latest.text, args.config.clone())?;
         file.document["spread"] = logged.document.get("spread").cloned().unwrap_or_default();
+        // An edit leaves the version as it is, and `apply` may have declined it.
+        if latest.version == lost.version && logged.parse()?.tuning != lost.tuning {
+            file.take_tuning(&logged);
+            verdicts.push(format!(
+                "The [tuning] of {} has edits that were never applied, so the log's is used.",
+                args.config.display()
+            ));
+        }
     }
     if let Some(latest) = latest.filter(|it| it.version > lost.version) {
         let logged = ClusterFile::new(&latest.text, args.config.clone())?;

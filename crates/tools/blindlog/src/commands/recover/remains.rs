@@ -68,7 +68,7 @@ impl<'a> Remains<'a> {
             if cluster.shards().len() > 1 && !path.exists() {
                 continue;
             }
-            match Source::open(&folder.name, &path, cluster, shard) {
+            match Source::open(folder, &path, cluster, shard) {
                 Ok(source) => sources.push(source),
                 Err(error) => complaints.add(&path, error),
             }
@@ -115,7 +115,16 @@ impl<'a> Remains<'a> {
     }
 
     pub fn count(&self) -> usize {
-        let holders = self.sources.iter().filter(|source| source.has_shares);
+        self.count_where(|_| true)
+    }
+
+    /// The same, of the folders whose every read has worked.
+    pub fn count_read_whole(&self) -> usize {
+        self.count_where(|source| source.failed_reads.first().is_none())
+    }
+
+    fn count_where(&self, counts: impl Fn(&Source) -> bool) -> usize {
+        let holders = self.sources.iter().filter(|source| source.has_shares && counts(source));
         BTreeSet::from_iter(holders.map(|source| source.seat.number)).len()
     }
 

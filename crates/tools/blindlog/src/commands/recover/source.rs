@@ -16,7 +16,8 @@ use paxos::{Address, Fragment, Opening, ShardId, Share, Slot, Unverified, Waterm
 use segments::{Found, Reader};
 use values::Values;
 
-use super::untrusted_disk::UntrustedDisk;
+use super::folders::NamedFolder;
+use super::untrusted_disk::{FailedReads, UntrustedDisk};
 
 /// Bound what is read ahead.
 const READ_BYTES: usize = 4 << 20;
@@ -41,6 +42,7 @@ pub struct Source {
     pub gap: Range<Slot>,
     /// The end of its log.
     end: Slot,
+    pub failed_reads: FailedReads,
 }
 
 /// One pass over a source's fragments.
@@ -56,9 +58,15 @@ pub struct Shares {
 
 impl Source {
     /// The error says what is wrong with the folder.
-    pub fn open(name: &str, path: &Path, cluster: &Cluster, shard: ShardId) -> Result<Self> {
+    pub fn open(
+        folder: &NamedFolder,
+        path: &Path,
+        cluster: &Cluster,
+        shard: ShardId,
+    ) -> Result<Self> {
+        let failed_reads = folder.failed_reads.clone();
         let read = || {
-            let disk = Arc::new(UntrustedDisk::open(path)?);
+            let disk = Arc::new(UntrustedDisk::open(path, &failed_reads)?);
             let (seat, hard_state) = acceptor::read_hard_state(&*disk)?;
             anyhow::Ok((seat, hard_state, last_entry(&Reader::open(disk)?)?))
         };
@@ -88,8 +96,19 @@ impl Source {
             if hard_state.expects(tag) { tag.slot + 1 } else { hard_state.end.min(tag.slot + 1) }
         });
         let (has_shares, end, gap) = (end.is_some(), end.unwrap_or_default(), hard_state.gap);
-        let (path, name) = (path.into(), name.into());
-        Ok(Self { path, name, seat, opening, has_shares, is_holder: true, watermarks, gap, end })
+        let (path, name) = (path.into(), folder.name.clone());
+        Ok(Self {
+            path,
+            name,
+            seat,
+            opening,
+            has_shares,
+            is_holder: true,
+            watermarks,
+            gap,
+            end,
+            failed_reads,
+        })
     }
 
     pub fn is_holder(&self) -> bool {
@@ -109,12 +128,12 @@ impl Source {
     }
 
     pub fn fragments(&self) -> Result<Fragments> {
-        let disk = Arc::new(UntrustedDisk::open(&self.path)?);
+        let disk = Arc::new(UntrustedDisk::open(&self.path, &self.failed_reads)?);
         Ok(Fragments(acceptor::read_fragments(disk, self.seat)?))
     }
 
     pub fn shares(&self) -> Result<Shares> {
-        let log = Reader::open(Arc::new(UntrustedDisk::open(&self.path)?))?;
+        let log = Reader::open(Arc::new(UntrustedDisk::open(&self.path, &self.failed_reads)?))?;
         Ok(Shares { seat: self.seat, read_to: log.span().start, log, ahead: VecDeque::new() })
     }
 }

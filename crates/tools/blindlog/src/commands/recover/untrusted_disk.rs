@@ -5,11 +5,11 @@ use std::collections::HashMap;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
-use segments::{Disk, File, RealDisk};
+use segments::{Disk, File, RealDisk, Unreadable};
 
 /// Files may be read whole, and none that an acceptor writes is larger.
 pub const FILE_BYTES_MAX: u64 = 2 << 30;
@@ -26,14 +26,43 @@ const OPENINGS_MAX: u32 = 16;
 pub struct UntrustedDisk {
     disk: RealDisk,
     openings: Mutex<HashMap<String, u32>>,
+    failed_reads: FailedReads,
+}
+
+/// Keeps the error of the first read of a folder that has failed. What such a folder seems to lack may be there.
+#[derive(Clone, Default)]
+pub struct FailedReads(Arc<OnceLock<String>>);
+
+struct WatchedFile {
+    file: Arc<dyn File>,
+    failed_reads: FailedReads,
+}
+
+impl FailedReads {
+    pub fn first(&self) -> Option<&String> {
+        self.0.get()
+    }
+
+    fn note<T, E: ToString>(&self, read: Result<T, E>) -> Result<T, E> {
+        read.inspect_err(|error| _ = self.0.set(error.to_string()))
+    }
+
+    /// What is not there is known to be missing.
+    fn note_opening<T>(&self, opened: io::Result<T>) -> io::Result<T> {
+        match opened {
+            Err(error) if error.kind() == ErrorKind::NotFound => Err(error),
+            opened => self.note(opened),
+        }
+    }
 }
 
 impl UntrustedDisk {
-    pub fn open(path: &Path) -> Result<Self> {
+    pub fn open(path: &Path, failed_reads: &FailedReads) -> Result<Self> {
         let (mut length_bytes, mut stored_bytes) = (0, 0);
-        for entry in path.read_dir()? {
-            let entry = entry?;
-            let (name, metadata) = (entry.file_name(), entry.path().metadata()?);
+        for entry in failed_reads.note_opening(path.read_dir())? {
+            let entry = failed_reads.note(entry)?;
+            let (name, metadata) =
+                (entry.file_name(), failed_reads.note_opening(entry.path().metadata())?);
             // Opening a named pipe would block for ever.
             ensure!(metadata.is_file() || metadata.is_dir(), "{name:?} is not a plain file");
             ensure!(metadata.len() <= FILE_BYTES_MAX, "{name:?} is too large");
@@ -44,7 +73,8 @@ impl UntrustedDisk {
             length_bytes <= HOLE_BYTES_MAX + stored_bytes * COMPRESSION_MAX,
             "its files are mostly holes"
         );
-        Ok(Self { disk: RealDisk::open_read_only(path)?, openings: Mutex::default() })
+        let disk = failed_reads.note_opening(RealDisk::open_read_only(path))?;
+        Ok(Self { disk, openings: Mutex::default(), failed_reads: failed_reads.clone() })
     }
 }
 
@@ -62,7 +92,7 @@ impl Disk for UntrustedDisk {
     }
 
     fn list(&self) -> io::Result<Vec<(String, u64)>> {
-        self.disk.list()
+        self.failed_reads.note(self.disk.list())
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
@@ -72,7 +102,8 @@ impl Disk for UntrustedDisk {
         if *count > OPENINGS_MAX {
             return Err(io::Error::other("its segments overlap as no acceptor's do"));
         }
-        self.disk.open(name)
+        let file = self.failed_reads.note_opening(self.disk.open(name))?;
+        Ok(Arc::new(WatchedFile { file, failed_reads: self.failed_reads.clone() }))
     }
 
     fn open_to_write(&self, _: &str) -> io::Result<Arc<dyn File>> {
@@ -88,6 +119,40 @@ impl Disk for UntrustedDisk {
     }
 
     fn sync_names(&self) -> io::Result<()> {
+        Err(ErrorKind::ReadOnlyFilesystem.into())
+    }
+}
+
+impl File for WatchedFile {
+    fn length(&self) -> io::Result<u64> {
+        self.failed_reads.note(self.file.length())
+    }
+
+    fn read_at(&self, offset: u64, length: usize) -> Result<Vec<u8>, Unreadable> {
+        self.failed_reads.note(self.file.read_at(offset, length))
+    }
+
+    fn read_into(&self, offset: u64, to: &mut [u8]) -> Result<usize, Unreadable> {
+        self.failed_reads.note(self.file.read_into(offset, to))
+    }
+
+    fn announce(&self, offset: u64, length: usize) {
+        self.file.announce(offset, length);
+    }
+
+    fn uncache(&self, offset: u64, length: usize) {
+        self.file.uncache(offset, length);
+    }
+
+    fn write_at(&self, _: u64, _: &[u8]) -> io::Result<()> {
+        Err(ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn shorten(&self, _: u64) -> io::Result<()> {
+        Err(ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn sync(&self) -> io::Result<()> {
         Err(ErrorKind::ReadOnlyFilesystem.into())
     }
 }
@@ -112,7 +177,7 @@ mod tests {
                 file.set_len(3 << 29).unwrap();
                 file.sync_all().unwrap();
             }
-            UntrustedDisk::open(folder.path()).is_ok()
+            UntrustedDisk::open(folder.path(), &FailedReads::default()).is_ok()
         };
         assert!(is_taken(4 << 20));
         assert!(!is_taken(1 << 20));

@@ -298,6 +298,16 @@ func TestAWriteStopsARestoreOfItsKeyAndStays(t *testing.T) {
 	sayYes()
 	restore.fails("a client has written under the prefix meanwhile")
 	requireSame(t, s.records("patient/1/0"), right, true)
+
+	// TI6
+	restore, sayYes = v.restoreUpToItsQuestion(s)
+	s.do(put("patient/1/1", 20))
+	s.do(clientv3.OpDelete("patient/1/1"))
+	sayYes()
+	restore.fails("a client has written under the prefix meanwhile")
+	if len(s.records("patient/1/1")) > 0 {
+		t.Fatal("the restore has undone a delete")
+	}
 }
 
 func (v vault) restoreUpToItsQuestion(s site) (restore *job, sayYes func()) {

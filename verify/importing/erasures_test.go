@@ -43,6 +43,13 @@ func TestErasuresBeforeBetweenAndDuringRunsAreCarriedOver(t *testing.T) {
 	run.awaitEnd(true, opened)
 
 	requireSameRange(t, from.Client, ours, "", clientv3.WithRev(before))
+	// TI1
+	for patient := 1; patient <= 3; patient++ {
+		watch := ours.Watch(bounded(t), partition(patient), clientv3.WithPrefix(), clientv3.WithRev(before+1))
+		if told := <-watch; told.CompactRevision == 0 {
+			t.Fatalf("a watch from before the erasure of patient %d was not cancelled: %+v", patient, told)
+		}
+	}
 	listed, err := c.Command("erase", "--status")
 	for patient := 1; patient <= 3; patient++ {
 		if !strings.Contains(listed, partition(patient)) {

@@ -67,6 +67,8 @@ pub(crate) fn execute(
         Phase::Empty | Phase::Finished if state.revision <= 1 && counters.revision > 1 => {
             state.set_phase(Phase::InUse)
         }
+        // A load could take over a client's lease by its id, and clearing the load would end it.
+        Phase::Empty if leases::has_any(tx)? => state.set_phase(Phase::InUse),
         _ => {}
     }
     // Release 0.2.0 passes over this step too. The sender sees that in the state.

@@ -12,7 +12,7 @@ use crate::counts::present_records;
 use crate::erasure::Queue;
 use crate::range::Reading;
 use crate::response::{Response, ResponseOp, TxnResponse, header};
-use crate::rows::Record;
+use crate::rows::{Latest, Record};
 use crate::stalled::Readable;
 use crate::{Failure, Rejection};
 
@@ -104,6 +104,13 @@ impl<V: View> Reading<'_, V> {
     /// as zero, and no comparison of its value holds.
     fn holds(&mut self, compare: &Compare) -> Result<bool, Failure> {
         if compare.erasures_below != 0 && Queue::load(self.view)?.begun >= compare.erasures_below {
+            return Ok(false);
+        }
+        if compare.unchanged_since != 0
+            && let Some(last) =
+                Latest::load(self.view, &compare.key)?.and_then(|it| it.trail.newest())
+            && last.revision > compare.unchanged_since
+        {
             return Ok(false);
         }
         let mut is_empty = true;

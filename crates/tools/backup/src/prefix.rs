@@ -12,7 +12,7 @@ use config::{Cluster, TxnLimits};
 use etcd_proto::compare::{CompareTarget, TargetUnion};
 use etcd_proto::request_op::Request;
 use etcd_proto::{Compare, DeleteRangeRequest, PutRequest, RequestOp, TxnRequest};
-use futures_util::future::ready;
+use futures_util::future::{ready, try_join_all};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use keeper_server::shard_key::ShardMap;
 use tokio::sync::Mutex;
@@ -38,6 +38,8 @@ pub struct Reversal {
     /// Its erasures are those that the plan allows for, and any later ones beside the prefix.
     destination: Mutex<Destination>,
     limits: TxnLimits,
+    /// By shard, from before the present records were read.
+    revisions: Vec<i64>,
     /// Each key with its present revision, or 0 if it is absent.
     to_put: HashMap<Bytes, i64>,
     to_delete: Vec<(Bytes, i64)>,
@@ -62,6 +64,7 @@ impl Reversal {
         let destination =
             plan.destination.clone().context("the plan lacks the cluster's erasures")?;
         let (shard_map, cluster) = (destination.shard_map.clone(), Source::of_cluster(cluster)?);
+        let revisions = try_join_all(destination.shards.iter().map(Source::revision)).await?;
         let destination = Mutex::new(destination);
         // A slice would keep its whole pack or response in memory.
         let summary = |it: KeyValue| {
@@ -91,6 +94,7 @@ impl Reversal {
             shard_map,
             destination,
             limits,
+            revisions,
             to_put,
             to_delete,
             leases,
@@ -157,7 +161,8 @@ impl Reversal {
     async fn commit(&self, edits: Vec<Edit>) -> Result<()> {
         self.cluster.grant(edits.iter().filter_map(|it| it.lease).collect()).await?;
         let shard = self.shard_map.shard_of(&edits[0].key);
-        let compare = edits.iter().map(Edit::comparison).collect();
+        let compare =
+            edits.iter().map(|it| it.comparison(self.revisions[usize::from(shard.0)])).collect();
         let operation = |edit: Edit| RequestOp { request: Some(edit.into_request()) };
         let success = edits.into_iter().map(operation).collect();
         let mut txn = TxnRequest { compare, success, failure: Vec::new() };
@@ -204,8 +209,10 @@ impl Edit {
         EDIT_BYTES + 2 * self.key.len() + self.value.as_ref().map_or(0, Bytes::len)
     }
 
-    fn comparison(&self) -> Compare {
+    /// A key that was absent at `revision` has no revision again once it is put and deleted.
+    fn comparison(&self, revision: i64) -> Compare {
         Compare {
+            unchanged_since: if self.present_revision == 0 { revision } else { 0 },
             key: self.key.clone(),
             target: CompareTarget::Mod.into(),
             target_union: Some(TargetUnion::ModRevision(self.present_revision)),

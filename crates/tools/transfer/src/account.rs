@@ -34,6 +34,9 @@ pub struct Erasure {
     pub prefix: Bytes,
     /// It took all that the shard had under the prefix up to this revision.
     pub revision: i64,
+    /// From the first revision that had any of it, to the last that lost a change. No backup has it.
+    #[serde(skip)]
+    pub span: (i64, i64),
 }
 
 /// Tells which rows some parts have taken.
@@ -100,7 +103,8 @@ async fn news(source: &Source, shard: usize, from: u64) -> Result<Vec<Erasure>> 
     if from + (all.len() as u64) < listed.begun {
         all = source.await_erasures(from).await?;
     }
-    let part = |etcd_proto::Erasure { id, prefix, revision, .. }| Erasure {
+    let part = |etcd_proto::Erasure { id, prefix, revision, oldest, newest, .. }| Erasure {
+        span: (oldest, newest),
         id,
         shard,
         prefix,

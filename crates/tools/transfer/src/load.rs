@@ -9,8 +9,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use etcd_proto::load_request::Step;
 use etcd_proto::{
-    EraseRequest, LeaseGrantRequest, LoadErasures, LoadLeases, LoadRow, LoadRows, LoadTrail,
-    RangeRequest,
+    LeaseGrantRequest, LoadErasures, LoadLeases, LoadRow, LoadRows, LoadTrail, RangeRequest,
 };
 use futures_util::future::try_join_all;
 use futures_util::stream::BoxStream;
@@ -110,9 +109,22 @@ impl Load {
     /// Hands the origin's erasures down, so that no older backup undoes them in this cluster. It
     /// removes no row: the caller must have left out what they took.
     pub async fn inherit(&self, erasures: &Erasures) -> Result<()> {
-        let request =
-            |it: &Erasure| EraseRequest { shard: 0, id: it.id, prefix: it.prefix.clone() };
-        let all = Vec::from_iter(erasures.in_all_shards().map(request));
+        self.hand_down(erasures.in_all_shards().map(without_history).collect()).await
+    }
+
+    /// For a load that brings the history of the origin's one log. A watch that would miss an
+    /// erased delete is then cancelled, as it is there.
+    pub async fn inherit_with_history(&self, erasures: &Erasures) -> Result<()> {
+        let whole = |it @ &Erasure { revision, span: (oldest, newest), .. }| etcd_proto::Erasure {
+            oldest,
+            newest,
+            revision,
+            ..without_history(it)
+        };
+        self.hand_down(erasures.in_all_shards().map(whole).collect()).await
+    }
+
+    async fn hand_down(&self, all: Vec<etcd_proto::Erasure>) -> Result<()> {
         for (first, some) in (0..).step_by(ERASURES_PER_STEP).zip(all.chunks(ERASURES_PER_STEP)) {
             let step = Step::Erasures(LoadErasures { first, erasures: some.to_vec() });
             ensure!(
@@ -284,4 +296,8 @@ impl Load {
 /// Whether a step of `count` rows and `bytes` must go without the next.
 fn is_full(count: usize, bytes: usize, more_bytes: usize) -> bool {
     count == LOAD_ROWS_MAX || bytes > 0 && bytes + more_bytes > STEP_BYTES
+}
+
+fn without_history(erasure: &Erasure) -> etcd_proto::Erasure {
+    etcd_proto::Erasure { id: erasure.id, prefix: erasure.prefix.clone(), ..Default::default() }
 }

@@ -58,7 +58,9 @@ impl Target {
         }
         for state in &states {
             match state.phase() {
-                Phase::InUse => bail!("the cluster is not empty: clients have written to it"),
+                Phase::InUse => {
+                    bail!("the cluster is not empty: clients have written to it, or hold leases")
+                }
                 Phase::Finished => bail!(
                     "the cluster is not empty: the {} has filled it, up to revision {}",
                     state.origin,

@@ -1,10 +1,12 @@
 //! The erasures that [a load](crate::load) brings from its origin, so that no older backup undoes
 //! them here. Their rows lie past the end of the queue, unseen, until the load finishes.
 
-use etcd_proto::{EraseRequest, Erasure, LoadErasures};
+use std::ops::Range;
+
+use etcd_proto::{Erasure, LoadErasures};
 use store::{Error, Transaction};
 
-use super::{ERASED_PREFIX_BYTES_MAX, Queue, row_key, save};
+use super::{ERASED_PREFIX_BYTES_MAX, Queue, load, row_key, save};
 use crate::{Failure, LOAD_ROWS_MAX, Rejection};
 
 /// `count` is how many the load has brought so far.
@@ -13,14 +15,18 @@ pub fn add(tx: &mut Transaction, step: LoadErasures, count: &mut u64) -> Result<
     if step.first > *count || step.erasures.len() > LOAD_ROWS_MAX || queue.is_busy() {
         return Err(Rejection::LoadOutOfOrder.into());
     }
-    for (place, EraseRequest { id, prefix, .. }) in (step.first..).zip(step.erasures) {
+    for (place, erasure) in (step.first..).zip(step.erasures) {
+        let Erasure { id, prefix, oldest, newest, revision, .. } = erasure;
         if !(1..=ERASED_PREFIX_BYTES_MAX).contains(&prefix.len()) {
             return Err(Rejection::Malformed.into());
         }
         let time_ms = tx.now().duration_since(std::time::UNIX_EPOCH).unwrap_or_default();
         let (number, time_ms) = (queue.begun + place, time_ms.as_millis() as u64);
-        let took_nothing = Erasure { oldest: i64::MAX, revision: 1, ..Default::default() };
-        save(&Erasure { number, id, prefix, time_ms, ..took_nothing }, tx);
+        let taken = match revision {
+            ..=1 => Erasure { oldest: i64::MAX, revision: 1, ..Default::default() },
+            _ => Erasure { oldest, newest, revision, ..Default::default() },
+        };
+        save(&Erasure { number, id, prefix, time_ms, ..taken }, tx);
         *count = (*count).max(place + 1);
     }
     Ok(())
@@ -37,7 +43,21 @@ pub fn finish(tx: &mut Transaction, count: u64) -> Result<(), Error> {
     if count > 0 {
         let queue = Queue::load(tx)?;
         let begun = queue.begun + count;
-        Queue { begun, deleted: begun, done: begun, ..queue }.save(tx);
+        let newest = reach(tx, queue.begun..begun)?.max(queue.newest);
+        Queue { begun, newest, deleted: begun, done: begun, ..queue }.save(tx);
     }
     Ok(())
+}
+
+/// The last revision from which any of them has taken a change. Their revisions ascend.
+fn reach(tx: &Transaction, numbers: Range<u64>) -> Result<i64, Error> {
+    let mut newest = 0;
+    for number in numbers.rev() {
+        let erasure = load(tx, number)?;
+        if erasure.revision <= newest.max(1) {
+            break;
+        }
+        newest = erasure.newest.max(newest);
+    }
+    Ok(newest)
 }

@@ -269,6 +269,10 @@ pub(crate) fn load(
     Ok(())
 }
 
+pub(crate) fn has_any(tx: &Transaction) -> Result<bool, Error> {
+    Ok(Lease::all(tx).next().transpose()?.is_some())
+}
+
 /// For a load that is given up: deletes up to so many rows, and returns whether there were any.
 pub(crate) fn clear_some(tx: &mut Transaction, rows_max: usize) -> Result<bool, Error> {
     let rows = tx.scan(&[LEASE], Some(&[LEASE + 1])).take(rows_max);

@@ -231,6 +231,17 @@ fn only_a_store_that_never_had_a_record_can_be_loaded() {
     assert!(take(&mut rig, 3, begin(2)) == Err(Rejection::NotEmpty));
 }
 
+/// TI5.
+#[test]
+fn a_store_is_not_loaded_while_a_client_holds_a_lease() {
+    let mut rig = Rig::new(FOREVER);
+    rig.call(crate::leases::grant(7, 3600)).unwrap();
+    assert!(take(&mut rig, 1, begin(0)) == Err(Rejection::NotEmpty));
+    rig.call(crate::leases::revoke(7, "ward")).unwrap();
+    rig.settle();
+    take(&mut rig, 1, begin(0)).unwrap();
+}
+
 #[test]
 fn a_gap_in_the_history_is_rejected_and_a_partial_revision_is_never_shown() {
     let mut rig = Rig::new(FOREVER);
@@ -263,7 +274,8 @@ fn inherited_erasures_come_with_the_finish_and_go_with_the_load() {
     let mut rig = open(options(BUCKET_ROWS));
     let erasure = |id| EraseRequest { shard: 0, id, prefix: bytes("a") };
     let inherit = |ids: &[u64]| {
-        let erasures = ids.iter().copied().map(erasure).collect();
+        let erasure = |&id| etcd_proto::Erasure { id, prefix: bytes("a"), ..Default::default() };
+        let erasures = ids.iter().map(erasure).collect();
         Step::Erasures(LoadErasures { first: 0, erasures })
     };
     let listed = |rig: &Rig| {

@@ -71,7 +71,8 @@ async fn an_erasure_that_was_lost_with_the_end_is_missed() {
     world.catch_up().await;
     let (time, archive) = (world.now, world.archive.clone());
     let earlier = objects(&archive).await;
-    let under_way = vec![Erasure { id: 1, shard: 0, prefix: "1/".into(), revision: i64::MAX }];
+    let under_way =
+        vec![Erasure { id: 1, shard: 0, prefix: "1/".into(), revision: i64::MAX, span: (0, 0) }];
     let erasures = Erasures { under_way, ..Default::default() };
     archive.save_erasures(&erasures, &mut world.draft).await.unwrap();
     world.commit().await;

@@ -158,7 +158,13 @@ async fn an_entry_of_another_writer_is_neither_stored_nor_believed() {
 async fn an_erasure_holds_for_every_time_and_cannot_be_hidden() {
     let mut world = world_after(0, 300).await;
     let (archive, revision) = (world.archive.clone(), world.revision_at(0, world.now));
-    let erasures = ["x", "1/"].map(|it| Erasure { id: 1, shard: 0, prefix: it.into(), revision });
+    let erasures = ["x", "1/"].map(|it| Erasure {
+        id: 1,
+        shard: 0,
+        prefix: it.into(),
+        revision,
+        span: (0, 0),
+    });
     let first = |count| Erasures { done: erasures[..count].to_vec(), ..Default::default() };
     archive.save_erasures(&first(1), &mut world.draft).await.unwrap();
     let older = objects(&archive).await.into_iter().find(|it| it.0 == "erasures").unwrap().1;

@@ -138,7 +138,7 @@ impl Import {
             load.clear().await?;
             (load, newest) = (self.target.begin(&self.origin).await?, 1);
         }
-        load.inherit(erasures).await?;
+        load.inherit_with_history(erasures).await?;
         let oldest = self.source.oldest_revision().await?;
         let base = newest.max(oldest + (self.source.revision().await? - oldest) * sixteenths / 16);
         say(format!("Copying the records of revision {base}, where the history will begin."));

@@ -40,7 +40,9 @@ impl Import {
             // A copy without history has only what the source has now.
             let lacks_erased = has_shards || self.has_inherited(&erasures).await?;
             if lacks_erased && self.source.shard_revisions().await? == copied {
-                load.inherit(&erasures).await?;
+                if has_shards {
+                    load.inherit(&erasures).await?;
+                }
                 load.grant(leases).await?;
                 return load.finish().await.map(|()| copied);
             }

@@ -195,9 +195,6 @@ impl ShareReader {
 
     /// Checks about `bytes_max` of fragments. Returns where to go on from, or None after the last.
     pub fn scrub_fragments(&self, from: Address, bytes_max: usize) -> Result<Option<Address>> {
-        if !self.can_read() {
-            return Ok(Some(from));
-        }
         Ok(Some(self.fragments.scrub(from, bytes_max)?.end).filter(|&next| next < Address::END))
     }
 
@@ -212,9 +209,6 @@ impl ShareReader {
 
     /// Checks about `bytes_max` from the start of `slots`, and returns where to go on from.
     pub fn scrub(&self, slots: Range<Slot>, bytes_max: usize) -> Result<Slot> {
-        if !self.can_read() {
-            return Ok(slots.start);
-        }
         Ok(self.read(slots, |entries| self.log.scrub(entries, bytes_max))?.slots.end)
     }
 

@@ -162,9 +162,11 @@ pub fn scrub(
     loop {
         let (damaged_before, began_at) = (share_reader.damaged_slots(), Instant::now());
         let bytes = pace.step_bytes();
-        notes.check(&share_reader, bytes)?;
-        slots.start = share_reader.scrub(slots.clone(), bytes)?;
-        if let Some(from) = address.filter(|_| slots.is_empty()) {
+        if share_reader.can_read() {
+            notes.check(&share_reader, bytes)?;
+            slots.start = share_reader.scrub(slots.clone(), bytes)?;
+        }
+        if let Some(from) = address.filter(|_| slots.is_empty() && share_reader.can_read()) {
             let next = share_reader.scrub_fragments(from, bytes)?;
             address = next.filter(|next| next.slot < slots.end);
         }

@@ -65,8 +65,7 @@ fn a_device_that_serves_nothing_is_not_asked_again_until_it_does() {
     history.disk.fail_reads(0..u64::MAX);
     assert!(reader.fetch(span.start..span.start + 1).unwrap().shares.is_empty());
     assert!(!reader.can_read());
-    assert_eq!(reader.scrub(span.clone(), usize::MAX).unwrap(), span.start);
-    assert_eq!(reader.damaged_slots(), 1);
+    assert!(!reader.can_read(), "it forgot the fault");
     history.disk.fail_reads(0..0);
     assert!(reader.can_read());
 }

@@ -157,7 +157,7 @@ fn a_change_is_dangerous_if_it_could_discard_history_or_refuse_writes() {
         ("", "quota_bytes = '500GB'"),
         ("quota_bytes = '2TB'", "quota_bytes = '1TB'"),
         ("", "reserve_bytes = '1TB'"),
-        ("", "batch_bytes_max = '1TB'"),
+        ("reserve_bytes = '64MiB'", "reserve_bytes = '64MiB'\nbatch_bytes_max = '1TB'"),
     ] {
         let dangers = |old, new| Change { old: &with(old), new: &with(new) }.dangers().len();
         assert_eq!(dangers(generous, tight), 1, "{tight}");

@@ -73,3 +73,24 @@ func TestALockOutlivesTheWholeClusterAndPassesOnWhenItsHolderDies(t *testing.T) 
 		t.Fatalf("the chief is %v", chief.Kvs)
 	}
 }
+
+// TH3
+func TestARevokeWithKeysInAnotherShardGetsItsFirstAnswerAgain(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{AsInit: true, Shards: 2})
+	client := connect(t, c, c.Keepers()...)
+	key := patientInShard1(t, client)
+	lease, err := client.Grant(bounded(t), 600)
+	must(t, err)
+	do(t, client, clientv3.OpPut(key, "", clientv3.WithLease(lease.ID)))
+	var revisions [2]int64
+	for try := range revisions {
+		revoked, err := client.Revoke(withField(bounded(t), "blindlog-request-id", "1"), lease.ID)
+		must(t, err)
+		revisions[try] = revoked.Header.Revision
+		do(t, client, clientv3.OpPut("unspread", ""))
+	}
+	if revisions[0] != revisions[1] {
+		t.Error("the tries got the revisions", revisions)
+	}
+}

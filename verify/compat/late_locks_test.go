@@ -10,6 +10,7 @@ import (
 
 	v3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
+	"google.golang.org/grpc/metadata"
 
 	"blindlog/verify/cluster"
 )
@@ -100,16 +101,64 @@ func TestALockWithAnIDThatIsGivenUpAsItTakesTheLockHoldsNothing(t *testing.T) {
 	grantAll(t, elsewhere, 1)
 	c.Lag(standby, c.Keepers(), lag)
 	impatient, giveUp := context.WithCancel(underID(t.Context(), "lock"))
-	begin(t, impatient, there, lock+"Lock", "ward", 1)
+	first := begin(t, impatient, there, lock+"Lock", "ward", 1)
 	awaitCount(t, elsewhere, "ward/", 1)
 	// It reads once before that.
 	time.Sleep(lag + lag/2)
 	c.CutOneWay(standby, c.Keepers())
 	c.Lag(standby, c.Keepers(), 0)
-	giveUp()
+	time.AfterFunc(2*lag, giveUp)
+	if strings.Contains(first(), ": revision ") {
+		t.Log("the cut came too late, so the lock is held")
+		await(t, elsewhere, v3.OpDelete("ward/1"), nil)
+		return
+	}
 	begin(t, bounded(t), there, election+"Resign")()
 	c.Heal()
 	awaitCount(t, elsewhere, "ward/", 0)
 	succeeds(t, begin(t, underID(bounded(t), "lock"), elsewhere, lock+"Lock", "ward", 1))
 	awaitCount(t, elsewhere, "ward/", 1)
+}
+
+// TH7. Each try that is given up ends a round, and the last try must not go through them all.
+func TestALockThatWasGivenUpOftenIsTakenInFewCommits(t *testing.T) {
+	const tries = 80
+	c := cluster.ForTest(t, cluster.Options{})
+	client := connect(t, c, c.Keepers()[0])
+	grantAll(t, client, 1, 2)
+	succeeds(t, begin(t, bounded(t), client, lock+"Lock", "ward", 1))
+	for range tries {
+		impatient, giveUp := context.WithCancel(underID(t.Context(), "waiter"))
+		begin(t, impatient, client, lock+"Lock", "ward", 2)
+		awaitCount(t, client, "ward/", 2)
+		giveUp()
+		awaitCount(t, client, "ward/", 1)
+	}
+	await(t, client, v3.OpDelete("ward/1"), nil)
+	last := metadata.AppendToOutgoingContext(underID(bounded(t), "waiter"), "blindlog-user", "last")
+	succeeds(t, begin(t, last, client, lock+"Lock", "ward", 2))
+	trail, err := c.Command("audit", "--user=last")
+	if must(t, err); strings.Count(trail, `"Lock"`) > 5 || !strings.Contains(trail, `"Lock"`) {
+		t.Errorf("the last try made %d entries", strings.Count(trail, `"Lock"`))
+	}
+}
+
+// TH8
+func TestAKeeperThatIsCutOffSendsItsWaitersAndObserversAway(t *testing.T) {
+	c := cluster.ForTest(t, cluster.Options{})
+	standby, there, elsewhere := standbyAndOthers(t, c)
+	grantAll(t, elsewhere, 1, 2)
+	succeeds(t, begin(t, bounded(t), elsewhere, election+"Campaign", "chief", 1, "first"))
+	observed := begin(t, bounded(t), there, election+"Observe", "chief")
+	succeeds(t, observed)
+	waiter := begin(t, bounded(t), there, election+"Campaign", "chief", 2, "second")
+	awaitCount(t, elsewhere, "chief/", 2)
+	c.Isolate(standby)
+	for _, told := range []string{waiter(), observed()} {
+		if !strings.Contains(told, "etcdserver: ") {
+			t.Error(told)
+		}
+	}
+	c.Heal()
+	awaitCount(t, elsewhere, "chief/", 1)
 }

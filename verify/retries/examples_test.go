@@ -65,7 +65,7 @@ func (a *awkward) serve(_ any, call grpc.ServerStream) error {
 	return call.SendMsg(&pb.LeaseRevokeResponse{Header: header})
 }
 
-// TB1, TB3, TB6, TB9, TB12, TH2, AP12 and US8. Each program in testdata takes the place of an example.
+// TB1, TB3, TB6, TB9, TB12, TH2, TH6, AP12 and US8. Each program in testdata takes the place of an example.
 func TestEveryExampleCopesWithAnAwkwardKeeper(t *testing.T) {
 	// Only for its certificates, and for a first keeper that is down.
 	c := cluster.ForTest(t, cluster.Options{})
@@ -89,8 +89,8 @@ func TestEveryExampleCopesWithAnAwkwardKeeper(t *testing.T) {
 				t.Fatal(err)
 			}
 			keeper := &awkward{}
-			// The other libraries take no metadata from their callers.
-			if example == "go" || example == "python" || example == "node-feed" {
+			// That library takes no metadata from its callers.
+			if example != "asyncio-feed" {
 				keeper.user = "a&b"
 			}
 			server := grpc.NewServer(grpc.Creds(credentials.NewServerTLSFromCert(&certificate)), grpc.UnknownServiceHandler(keeper.serve))

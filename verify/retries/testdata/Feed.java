@@ -3,7 +3,7 @@ import io.etcd.jetcd.ByteSequence;
 public class Feed {
   public static void main(String[] arguments) {
     try {
-      var client = Keepers.connect();
+      var client = Keepers.builder().header("blindlog-user", "a&b").build();
       var key = ByteSequence.from(new byte[] {'k'});
       client.getKVClient().put(key, key).get();
       client.getLockClient().lock(key, 7).get();

@@ -26,7 +26,9 @@ use tokio::sync::oneshot;
 use tonic::{Code, Status};
 use trail::{Action, Witness};
 
-use super::{Election, Found, by_age, created_at, delete, guard, is_passing, operations, txn};
+use super::{
+    Election, Found, by_age, candidates, created_at, delete, guard, is_passing, operations, txn,
+};
 use crate::errors;
 
 /// For a candidate that names no lease, as in etcd.
@@ -70,6 +72,7 @@ struct Place {
 pub async fn campaign(election: Election, request: CampaignRequest) -> Won {
     let room = election.connection.quota.call(request.value.len()).ok_or_else(errors::busy)?;
     let (caller, answer) = oneshot::channel();
+    let (here, (prefix, _)) = (election.clone(), candidates(&request.name));
     tokio::spawn(async move {
         let (_room, has_claims) = (room, election.connection.api.is_upgraded());
         let mut candidacy = Candidacy {
@@ -84,7 +87,18 @@ pub async fn campaign(election: Election, request: CampaignRequest) -> Won {
         let won = candidacy.run().await;
         _ = candidacy.caller.send(won);
     });
-    answer.await.unwrap_or_else(|_| Err(errors::unknown_outcome()))
+    tokio::select! {
+        biased;
+        won = answer => won.unwrap_or_else(|_| Err(errors::unknown_outcome())),
+        // Its key can leave only once this keeper is back, so the client must ask another for it.
+        () = here.until_cut_off(&prefix) => Err(errors::unknown_outcome()),
+    }
+}
+
+impl Step {
+    fn number_in(self, round: u64) -> u64 {
+        3 * round + self as u64
+    }
 }
 
 impl Candidacy {
@@ -96,7 +110,11 @@ impl Candidacy {
                 self.election.connection.grant(grant, id, &Witness::default()).await?.id;
         }
         while !self.caller.is_closed() {
-            let mut place = match self.enter().await {
+            let entered = self.enter().await;
+            if self.skip_rounds(&entered).await {
+                continue;
+            }
+            let mut place = match entered {
                 Ok(found) => match found.record(1).cloned() {
                     Some(record) => Place { is_ours: record.version == 1, record },
                     None => {
@@ -134,6 +152,24 @@ impl Candidacy {
         Err(errors::not_begun())
     }
 
+    /// If another try has `entered` the first round, this goes on to the last. Returns whether that is
+    /// a later one. A keeper of 0.2.0 cannot be asked.
+    async fn skip_rounds(&mut self, entered: &Result<Found, Status>) -> bool {
+        let is_repeated = match entered {
+            Ok(found) => found.claimant != self.claimant,
+            Err(error) => error.code() == Code::AlreadyExists,
+        };
+        let Some(id) =
+            self.election.id.filter(|_| self.has_claims && self.round == 0 && is_repeated)
+        else {
+            return false;
+        };
+        let id_of = |round| id.of_step(Step::Entering.number_in(round));
+        // Should that fail, it goes through them all.
+        self.round = self.election.last_round(&self.key(), id_of).await.unwrap_or(0);
+        self.round > 0
+    }
+
     fn begin_again(&mut self) {
         (self.round, self.seen) = (self.round + 1, 0);
     }
@@ -169,7 +205,7 @@ impl Candidacy {
         let id = election
             .id
             .unwrap_or_else(|| election.new_id())
-            .of_step(self.number_of(Step::Entering));
+            .of_step(Step::Entering.number_in(self.round));
         let entering = |witness| async move {
             let txn = || if self.caller.is_closed() { &void } else { &entry };
             let send = || election.transact(txn(), Some(id), &witness);
@@ -283,12 +319,8 @@ impl Candidacy {
         Compare { claimant: self.claimant, ..guard }
     }
 
-    fn number_of(&self, step: Step) -> u64 {
-        3 * self.round + step as u64
-    }
-
     fn id_of(&self, step: Step) -> Option<records::RequestId> {
-        self.election.id.map(|it| it.of_step(self.number_of(step)))
+        self.election.id.map(|it| it.of_step(step.number_in(self.round)))
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod candidacy;
 mod observer;
+mod rounds;
 
 use std::future::pending;
 use std::pin::pin;
@@ -20,7 +21,7 @@ use etcd_proto::response_op::Response;
 use etcd_proto::*;
 use prost::Message;
 use records::{Rejection, RequestId};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tonic::{Code, Status};
 use trail::{Action, Ending, Keys, Outcome, Touch, Witness};
 
@@ -29,7 +30,7 @@ use crate::connection::Connection;
 use crate::grpc::decode;
 use crate::metadata::{Metadata, Terms};
 use crate::rights::Need;
-use crate::watch::Source;
+use crate::watch::{OUTAGE, Source};
 use crate::{audit, errors};
 
 /// A keeper that is cut off hears no news, so it asks again this often.
@@ -202,6 +203,23 @@ impl Election {
             () = waiting => Ok(()),
             () = source.api.until_closing() => Err(errors::not_begun()),
             () = self.connection.keepalive.until_making_way() => Err(errors::not_begun()),
+        }
+    }
+
+    /// Returns once the shard of `key` has been silent here for a while, and may answer at another keeper.
+    async fn until_cut_off(&self, key: &[u8]) {
+        let (source, watch) = self.watch((Bytes::copy_from_slice(key), Bytes::new()), 0);
+        loop {
+            sleep(PATIENCE).await;
+            let answered = async {
+                while source.confirm_rights().await.is_err() {
+                    sleep(PAUSE).await;
+                }
+            };
+            if timeout(OUTAGE, answered).await.is_err() && source.may_answer_elsewhere(&watch).await
+            {
+                return;
+            }
         }
     }
 

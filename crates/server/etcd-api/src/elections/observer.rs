@@ -5,6 +5,7 @@ use std::future::pending;
 use bytes::Bytes;
 use etcd_proto::{KeyValue, LeaderRequest, LeaderResponse, WatchResponse};
 use h2::RecvStream;
+use keeper::Refusal;
 use prost::Message;
 use tonic::Status;
 
@@ -40,6 +41,7 @@ impl Election {
         let found = self.first_look(&name).await?;
         let (leader, revision) = (found.record(0).cloned(), found.revision);
         let mut news = Vec::from_iter(leader.clone().map(|it| (it, revision)));
+        let (prefix, _) = candidates(&name);
         let mut observer = Observer { election: self, name, leader, revision };
         loop {
             let bytes = news.iter().map(|it| it.0.encoded_len()).sum();
@@ -53,6 +55,7 @@ impl Election {
             drop(room);
             news = tokio::select! {
                 news = observer.next_news() => news?,
+                () = self.until_cut_off(&prefix) => return Err(errors::refused(Refusal::NoLeader)),
                 () = to.abandoned() => return Ok(()),
             };
         }

@@ -115,7 +115,15 @@ impl Connection {
         let reply = self.at_home(Need::Lease, (&witness, request_id), revoke).await?;
         for _ in 0..ENDING_TRIES {
             match steps::finish_revoke(&self.courier(), &reply, &revoker).await {
-                Ok(revision) => {
+                Ok(mut revision) => {
+                    // Each try finishes it anew, so the first to do so stores the answer.
+                    if let Some(id) = request_id.filter(|_| reply.task.is_some()) {
+                        let present = Call::Inspect { id: 0, with_keys: false };
+                        let (courier, id) = (self.courier(), id.of_step(1));
+                        let first = courier.call_once(HOME, Some(&id), present).await;
+                        let first = first.map_err(|_| errors::unknown_outcome())?;
+                        revision = first.map_or(revision, |it| it.revision);
+                    }
                     let header = Some(ResponseHeader { revision, ..Default::default() });
                     return Ok(Answer::of(&LeaseRevokeResponse { header }));
                 }

@@ -62,7 +62,8 @@ pub use proxy::Proxies;
 use resumption::Resumption;
 use source::SMALL_PAGE;
 pub use source::{Ask, Source, Tails};
-use watcher::{OUTAGE, RETRY_PAUSE, Start, Watcher};
+pub use watcher::OUTAGE;
+use watcher::{RETRY_PAUSE, Start, Watcher};
 
 /// The id in the answer to a request that made no watch.
 const NO_WATCH: i64 = -1;

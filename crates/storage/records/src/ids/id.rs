@@ -79,6 +79,11 @@ impl RequestId {
         Self { digest, made_at_ms: self.made_at_ms.filter(|_| step == 0), ..self }
     }
 
+    /// Gets [`Rejection::IdReused`] if an answer is kept under this id.
+    pub fn as_probe(self) -> Self {
+        Self { request_hash: self.request_hash.map(|it| !it), ..self }
+    }
+
     /// For a command that is this request.
     pub fn answered_by(self, request: &Request) -> Self {
         Self { kind: Kind::of(request), returns_records: request.response_bytes_max() > 0, ..self }

@@ -66,6 +66,8 @@ pub enum Call {
         grant: u64,
         ticket: u64,
     },
+    /// Only asks whether its request id is known. It is rejected in a way that is not kept under that.
+    Probe,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

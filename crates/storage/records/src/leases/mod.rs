@@ -84,6 +84,7 @@ impl Leasing<'_> {
             }
             (Call::Ask { id }, false) => self.ask(id, now_ms)?,
             (Call::Doubt { id, revoker }, false) => self.doubt(id, revoker)?,
+            (Call::Probe, _) => return Err(Rejection::LeaseNotCopied(0).into()),
             _ => return Err(Rejection::Malformed.into()),
         };
         let (revision, is_upgraded) = (Counters::load(self.tx)?.revision, (self.is_upgraded)());

@@ -9,14 +9,15 @@ use crate::leases::{grant, leased};
 use crate::rig::*;
 
 const KEY: &str = "ward/1";
+const FIRST_TRY: u64 = 1 << 60;
 
-fn guarded(result: CompareResult, revision: i64, is_claim: bool, step: Request) -> Request {
+fn guarded(result: CompareResult, revision: i64, claimant: u64, step: Request) -> Request {
     let compare = Compare {
         key: bytes(KEY),
         result: result.into(),
         target: CompareTarget::Mod.into(),
         target_union: Some(TargetUnion::ModRevision(revision)),
-        claimant: is_claim.into(),
+        claimant,
         ..Default::default()
     };
     let (compare, success) = (vec![compare], vec![operation(step)]);
@@ -25,7 +26,7 @@ fn guarded(result: CompareResult, revision: i64, is_claim: bool, step: Request) 
 
 /// As Go's `Mutex` takes a lock.
 fn put_if_absent() -> Request {
-    guarded(CompareResult::Equal, 0, false, leased(KEY, 1))
+    guarded(CompareResult::Equal, 0, 0, leased(KEY, 1))
 }
 
 impl Rig {
@@ -40,7 +41,7 @@ impl Rig {
         let seen = self.revision();
         for below in [1, seen + 1] {
             if self.revision() == seen {
-                self.write(guarded(CompareResult::Less, below, true, leased(KEY, 1))).unwrap();
+                self.write(guarded(CompareResult::Less, below, FIRST_TRY, leased(KEY, 1))).unwrap();
             }
         }
         self.revision()
@@ -48,7 +49,7 @@ impl Rig {
 
     /// Returns whether the key stays.
     fn leave(&mut self, entry: i64) -> bool {
-        self.write(guarded(CompareResult::Equal, entry, true, delete(KEY, ""))).unwrap();
+        self.write(guarded(CompareResult::Equal, entry, FIRST_TRY, delete(KEY, ""))).unwrap();
         self.has(KEY)
     }
 }
@@ -85,4 +86,15 @@ fn no_call_deletes_a_key_whose_holder_has_proclaimed() {
     assert!(rig.leave(early));
     let late = rig.enter();
     assert!(rig.leave(late) && rig.leave(early));
+}
+
+/// TH9. Nothing here has a request id, as if those were forgotten.
+#[test]
+fn only_the_try_that_has_taken_the_lead_can_leave_it() {
+    let mut rig = Rig::with_lease();
+    for taker in [FIRST_TRY, FIRST_TRY + 1] {
+        let entry = rig.enter();
+        rig.write(guarded(CompareResult::Equal, entry, taker, put_if_absent())).unwrap();
+        assert_eq!(rig.leave(entry), taker != FIRST_TRY);
+    }
 }

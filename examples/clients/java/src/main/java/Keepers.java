@@ -4,10 +4,12 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.etcd.jetcd.Client;
+import io.etcd.jetcd.ClientBuilder;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.ClientInterceptor;
+import io.grpc.ClientStreamTracer;
 import io.grpc.Deadline;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -33,6 +35,11 @@ public class Keepers implements ClientInterceptor {
 
   /** Reads the variables that etcdctl does. */
   public static Client connect() throws Exception {
+    return builder().build();
+  }
+
+  /** For a client with more settings, such as {@code .header("blindlog-user", name)}. */
+  public static ClientBuilder builder() throws Exception {
     return Client.builder()
         .endpoints(System.getenv("ETCDCTL_ENDPOINTS").split(","))
         .sslContext(tls -> tls.trustManager(file("CACERT")).keyManager(file("CERT"), file("KEY")))
@@ -41,8 +48,7 @@ public class Keepers implements ClientInterceptor {
         .maxInboundMessageSize(Integer.MAX_VALUE)
         // Only pings tell a watch or a waiting lock that its keeper has frozen.
         .keepaliveTime(Duration.ofSeconds(10))
-        .keepaliveTimeout(Duration.ofSeconds(5))
-        .build();
+        .keepaliveTimeout(Duration.ofSeconds(5));
   }
 
   static File file(String name) {
@@ -60,13 +66,21 @@ public class Keepers implements ClientInterceptor {
     return Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER);
   }
 
-  /** Repeats blindlog's metadata in the only field that `etcd grpc-proxy` forwards. */
-  static void addToken(Metadata headers) {
-    var fields =
-        headers.keys().stream()
-            .filter(name -> name.startsWith("blindlog-"))
-            .map(name -> name + "=" + URLEncoder.encode(headers.get(key(name)), UTF_8));
-    headers.put(key("token"), fields.collect(Collectors.joining("&")));
+  /**
+   * Repeats blindlog's metadata in the only field that `etcd grpc-proxy` forwards. Unlike an
+   * interceptor, it comes after jetcd has added the headers of its builder.
+   */
+  static class Token extends ClientStreamTracer.Factory {
+    @Override
+    public ClientStreamTracer newClientStreamTracer(
+        ClientStreamTracer.StreamInfo stream, Metadata headers) {
+      var fields =
+          headers.keys().stream()
+              .filter(name -> name.startsWith("blindlog-"))
+              .map(name -> name + "=" + URLEncoder.encode(headers.get(key(name)), UTF_8));
+      headers.put(key("token"), fields.collect(Collectors.joining("&")));
+      return new ClientStreamTracer() {};
+    }
   }
 
   @Override
@@ -77,8 +91,9 @@ public class Keepers implements ClientInterceptor {
     }
     // It may wait for days, and a try that ends gives up its place in the queue.
     boolean waits = Set.of("Lock", "Campaign").contains(method.getBareMethodName());
+    var ours = options.withStreamTracerFactory(new Token());
     return new Once<>(
-        () -> channel.newCall(method, waits ? options : options.withDeadlineAfter(10, SECONDS)),
+        () -> channel.newCall(method, waits ? ours : ours.withDeadlineAfter(10, SECONDS)),
         waits);
   }
 
@@ -146,7 +161,6 @@ public class Keepers implements ClientInterceptor {
       var copy = new Metadata();
       copy.merge(headers);
       copy.put(key("blindlog-request-id"), id.toString());
-      addToken(copy);
       call.start(
           new Listener<>() {
             A answer;

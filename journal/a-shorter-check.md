@@ -30,5 +30,5 @@ These were measured on a crowded 32-core VM, so the CPU times say more than the 
 
 ## Tests that fail now and then
 
-K178's cause, [K140](bugs/calls-at-a-new-keeper.md), is fixed. No cause was found for the others of K173 to K184, and none of them was changed.
+K178's cause, [K140](bugs/calls-at-a-new-keeper.md), is fixed. The others of K173 to K184 were [repeated later](repeated-runs.md).
 Two tests of `recover` need their last put to be the last slot, and failed when another followed it. By reading, that was [the mark of a keeper's start](bugs/a-crash-without-a-mark.md), so they now call each keeper first.

@@ -42,3 +42,5 @@ They then get 1.3, and four runs of four saved 186 to 217. The table's last row 
 Two [idle clusters](../an-idle-cluster.md) already want more than one core of that VM. A refusal costs about 0.15 ms there, since the request must be decrypted and read.
 On one core the keepers cannot read 2,200 a second. Puts then wait at the client for most of their ten seconds, and few are answered in time. The rate falls to under a fifth of what the links carry.
 We know of no remedy but more CPU, or a client that backs off. That test is marked as an open bug.
+
+On a quicker VM it [later passed 8 runs of 8](../repeated-runs.md), with nothing changed for it. Its mark now excuses only a rate above a tenth of the links'.

@@ -7,7 +7,7 @@
 **Cause.** A write's event waited in the memory of the keeper that took it, as a read's does.
 
 **Fix.** The keeper sends the event with the command. If the command changes anything, the leader adds the event to a queue of rows in the same slot, and says so in its reply. The keeper then
-leaves the call out of its own pages. Every four seconds, or for `audit` and `backup`, a keeper makes pages of the queue, and one command puts them in its place.
+leaves the call out of its own pages. Every four seconds, or for `audit`, `backup` and `erase`, a keeper makes pages of the queue, and one command puts them in its place.
 A keeper that gets no reply records the call as `unknown` too. Both events have one time and serial number, and `audit` prints the one that knows more. It takes effect at `upgrade`.
 
 | rejected | why |

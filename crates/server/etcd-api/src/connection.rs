@@ -415,6 +415,8 @@ impl Connection {
             Question::Erase => {
                 let request: etcd_proto::EraseRequest = decode(message)?;
                 let shard = api.administer(request.shard, caller, quota).await?;
+                // Or its pass would copy the keys' names in the queue, besides those in pages.
+                audit::try_to_fold_all(&api.host, shard.shard).await;
                 shard.execute(&witness, |to| records::erase_command(&request, to)).await
             }
             Question::Flush => self.flush_trail().await,

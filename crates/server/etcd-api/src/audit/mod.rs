@@ -21,6 +21,7 @@ use crate::answer::Answer;
 use crate::connection::Connection;
 use crate::errors;
 pub use calls::{User, ending, ending_of_kv, unless_failed};
+pub use queue::try_to_fold_all;
 pub use scribe::{Flushes, Scribe};
 
 const FLUSH_PATIENCE: Duration = Duration::from_secs(5);

@@ -41,15 +41,16 @@ pub async fn fold_in_time(host: Host, shard: ShardId) {
 /// Returns once every write that was saved before the call is in a page, unless this keeper is too
 /// far behind to tell. A leader never is.
 pub async fn fold_all(host: &Host, shard: ShardId) {
-    while let Some(read) = host.read(shard).await {
-        if let Ok(store) = read.map(|it| it.into_reader())
-            && let Some(queue) = queue_in(&store).await
-            && fold(host, shard, store, queue.end).await
-        {
-            return;
-        }
+    while !try_to_fold_all(host, shard).await {
         sleep(RETRY_PAUSE).await;
     }
+}
+
+pub async fn try_to_fold_all(host: &Host, shard: ShardId) -> bool {
+    let Some(read) = host.read(shard).await else { return true };
+    let Ok(store) = read.map(|it| it.into_reader()) else { return false };
+    let Some(queue) = queue_in(&store).await else { return false };
+    fold(host, shard, store, queue.end).await
 }
 
 async fn as_leader(host: &Host, shard: ShardId) -> Option<(Reader, Queue)> {

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -69,4 +70,24 @@ func TestAnEditThatWasNotAppliedIsNeitherBackedUpNorRecovered(t *testing.T) {
 	if err != nil || strings.Contains(stored, edit) || strings.Contains(string(recovered), edit) {
 		t.Fatalf("the backup has:\n%s\n`recover` said %s (%v), and made:\n%s", stored, said, err, recovered)
 	}
+}
+
+// TJ1
+func TestAnExpiredCopyMakesRoomInAFullPlace(t *testing.T) {
+	t.Parallel()
+	v, disk := newVault(t), t.TempDir()
+	must(t, syscall.Mount("small", disk, "tmpfs", 0, "size=4m"))
+	t.Cleanup(func() { _ = syscall.Unmount(disk, syscall.MNT_DETACH) })
+	v.place = filepath.Join(disk, "backup")
+	s := startSite(t, cluster.Options{})
+	s.admit(0, 10)
+	v.backUp(s).succeeds(upToDate)
+	v.backUp(s, "--full").succeeds(upToDate)
+	v.backUp(s, "--full").succeeds(upToDate)
+	if err := os.WriteFile(filepath.Join(disk, "hog"), make([]byte, 4<<20), 0o600); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("filling the disk: %v", err)
+	}
+	v.backUp(s).fails("No space left")
+	v.backUp(s, "--keep=0s").succeeds(upToDate)
+	v.verify().succeeds("100 records")
 }

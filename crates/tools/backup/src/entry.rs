@@ -319,6 +319,19 @@ impl Entry {
         self.spans.is_open && self.spans.end() >= Some(time)
     }
 
+    /// Gives up the generations that are older than `keep` by both the keepers' clocks and this
+    /// machine's. The caller must have checked all from [`Self::first_needed`] on, and none goes
+    /// unless that includes a whole one. Returns whether any did.
+    pub(crate) fn expire(&mut self, keep: Option<Duration>, date: Time) -> bool {
+        let (keepers, own) = (self.setbacks.shown(date), Time::now());
+        let cutoff = match keep.filter(|_| self.first_needed() <= self.last_whole()) {
+            Some(Duration::ZERO) => Time(u64::MAX),
+            Some(keep) => self.setbacks.date_of(keepers.min(own) - keep, keepers.max(own)),
+            None => return false,
+        };
+        self.forget_before(cutoff)
+    }
+
     /// Gives up the generations that no time from `cutoff` on needs. Returns whether there were any.
     pub(crate) fn forget_before(&mut self, cutoff: Time) -> bool {
         let wholes = self.generations.iter().enumerate().flat_map(|(at, it)| Some((at, it.whole?)));

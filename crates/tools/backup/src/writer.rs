@@ -251,7 +251,6 @@ impl Writer {
         };
         self.lineages = Lineage::load(&self.archive, &self.draft).await?.into();
         self.check_logs().await?;
-        self.clock.set_lead(self.draft.setbacks.lead());
         self.clock.stay_after(self.draft.latest_time());
         self.allow_for_setback().await?;
         if is_first_try {
@@ -267,8 +266,12 @@ impl Writer {
         (self.draft.writer, self.draft.written) = (Some(self.id), self.clock.now());
         Lineage::save(&self.lineages, &mut self.draft);
         self.draft.erasures_by_shard.clear();
-        self.archive.save_erasures(&self.erasures, &mut self.draft).await?;
-        self.archive.append(&self.draft).await?;
+        if let Err(error) = self.append().await {
+            // A full place cannot take the entry that gives its old copies up, so those go first.
+            ensure!(is_lack_of_room(&error), error);
+            prune(&self.archive, self.draft.oldest()).await?;
+            self.append().await?;
+        }
         ensure!(
             !self.archive.create(&self.draft).await?,
             "{} ignores If-None-Match, so two backups could overwrite each other there",
@@ -338,6 +341,14 @@ impl Writer {
                 bail!(Refusal::OtherWriter(place));
             }
         }
+        self.clock.set_lead(newest.setbacks.lead());
+        let mut pruned = newest.clone();
+        if damage.is_none()
+            && pruned.expire(self.options.keep, self.clock.now())
+            && self.archive.check_presence(&newest).await.is_ok()
+        {
+            newest = pruned;
+        }
         if let Some(damage) = damage {
             (self.options.say)(format!("Going on from the last sound entry, since {damage}."));
         }
@@ -353,6 +364,8 @@ impl Writer {
         self.lineages.iter().zip(landmarks).for_each(|(it, mark)| *it.landmark.lock() = mark);
         let (steps, mut taken) = mpsc::channel(STEPS_MAX);
         let erasures = Arc::new((self.erasures.clone().into(), self.sources.clone()));
+        // New packs may need the room. `keep_pruning` reports a failure, and tries again.
+        _ = prune(&self.archive, self.draft.oldest()).await;
         let mut followers = select_all(self.sources.iter().enumerate().map(|(shard, source)| {
             let (archive, generation) = (self.archive.clone(), self.draft.generation().first);
             let follower = Follower {
@@ -488,24 +501,20 @@ impl Writer {
 
     async fn commit(&mut self) -> Result<()> {
         self.draft.written = self.clock.now();
-        // An older copy goes only once this one is known to be there, and both clocks call it old.
-        match self.options.keep.filter(|_| self.is_whole && self.draft.is_generation_whole()) {
-            Some(Duration::ZERO) => self.draft.forget_before(Time(u64::MAX)),
-            Some(keep) => {
-                let Entry { setbacks, written, .. } = &self.draft;
-                let (keepers, own) = (setbacks.shown(*written), Time::now());
-                let cutoff = setbacks.date_of(keepers.min(own) - keep, keepers.max(own));
-                self.draft.forget_before(cutoff)
-            }
-            None => false,
-        };
+        if self.is_whole {
+            self.draft.expire(self.options.keep, self.draft.written);
+        }
         self.config.reread().await;
         Lineage::save(&self.lineages, &mut self.draft);
         self.archive.save_configuration(&self.config.text(), &mut self.draft).await?;
-        self.archive.save_erasures(&self.erasures, &mut self.draft).await?;
-        self.archive.append(&self.draft).await?;
+        self.append().await?;
         self.move_on();
         Ok(())
+    }
+
+    async fn append(&mut self) -> Result<()> {
+        self.archive.save_erasures(&self.erasures, &mut self.draft).await?;
+        self.archive.append(&self.draft).await
     }
 
     fn move_on(&mut self) {

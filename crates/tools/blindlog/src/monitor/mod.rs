@@ -80,9 +80,7 @@ impl Monitor {
         let is_keeper = self.identity.node().role == Role::Keeper;
         match path {
             "/health" => verdict("alive\n", self.pulse.fault(&self.identity)),
-            "/ready" => {
-                verdict("ready\n", self.pulse.fault(&self.identity).or_else(|| self.unreadiness()))
-            }
+            "/ready" => verdict("ready\n", self.unreadiness().await),
             "/metrics" => reply(StatusCode::OK, prometheus::TEXT_FORMAT, self.metrics().await),
             "/status.json" if is_keeper => {
                 let picture = serde_json::to_string(&*self.picture().await);
@@ -99,10 +97,19 @@ impl Monitor {
         }
     }
 
-    fn unreadiness(&self) -> Option<String> {
+    async fn unreadiness(self: &Arc<Self>) -> Option<String> {
+        if let Some(fault) = self.pulse.fault(&self.identity) {
+            return Some(fault);
+        }
         match self.identity.node().role {
             Role::Keeper if (self.own_status)()["stopping"] == true => Some("stopping".into()),
             Role::Keeper if self.is_closed() => Some("closed for an import or a restore".into()),
+            // It passes every call on.
+            Role::Keeper if self.own_shards::<Value>().is_empty() => {
+                let reaches_any = self.picture().await.report.shards.iter().any(|it| it.serving);
+                (!reaches_any).then(|| "it is in no shard, and reaches none that serves".into())
+            }
+            Role::Acceptor if self.held_shards().is_empty() => Some("it is in no shard".into()),
             Role::Keeper => keepers_unreadiness(&self.own_shards()),
             Role::Acceptor => {
                 let mut shards = self.held_shards().into_iter();

@@ -12,7 +12,7 @@ pub const KEEPERS: [u16; 3] = [20, 21, 22];
 const ACCEPTOR_1: u16 = 23;
 
 /// The status code, and the body.
-fn get(site: &Site, port: u16, path: &str) -> (u16, String) {
+pub fn get(site: &Site, port: u16, path: &str) -> (u16, String) {
     let mut tcp = TcpStream::connect(("127.0.0.1", site.base_port + port)).unwrap();
     write!(tcp, "GET {path} HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();
     let mut response = String::new();

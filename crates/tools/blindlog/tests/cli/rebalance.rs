@@ -109,4 +109,10 @@ fn erase_counts_on_no_drained_node_until_it_has_dropped_its_shards() {
     eventually("an all-clear", || site.run("erase --status").is_ok());
     assert!(!site.path("data/keeper-a2/shard-0").exists());
     assert!(site.run("inspect data/acceptor-7").unwrap().contains("no shares"));
+
+    // TJ4, TJ6: neither votes, but the keeper passes calls on while it reaches a leader.
+    let readiness = |port| crate::monitor::get(&site, port, "/ready").0;
+    eventually("only the keeper to be ready", || [21, 29].map(readiness) == [200, 503]);
+    site.signal(&["acceptor-1", "acceptor-2", "acceptor-3"], Signal::KILL);
+    eventually("the keeper to be unready", || readiness(21) == 503);
 }

@@ -1,9 +1,11 @@
 //! `blindlog upgrade`: commits this release's [protocol](config::PROTOCOLS), once the nodes speak it.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use config::{Cluster, PROTOCOLS, Role};
+use paxos::{Membership, ShardId};
 
 use crate::admin::consent::Consent;
 use crate::admin::editor::{Editor, Timeout};
@@ -29,16 +31,18 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let mut editor = Editor::begin(&args.config, args.timeout.get(), args.consent).await?;
     let (cluster, newest) = (editor.committed().cluster(&args.config), *PROTOCOLS.end());
-    check_dispensable(&cluster, &args.without)?;
+    let census = Census::take(&cluster).await;
+    check_dispensable(&cluster, |shard| census.membership(shard).clone(), &args.without)?;
     if cluster.protocol >= newest {
         say(format!(
             "Protocol {} is in force, and this release has no later one.",
             cluster.protocol
         ));
         editor.warning_of_edits().into_iter().for_each(say);
-        return Ok(());
+        // An interrupted run may have committed it in shard 0 alone.
+        return editor.census().await.map(drop);
     }
-    let obstacles = obstacles(&Census::take(&cluster).await, &args.without, newest);
+    let obstacles = obstacles(&census, &args.without, newest);
     ensure!(
         obstacles.is_empty(),
         "nothing was changed, because\n  - {}\nStart this release there, or go on --without them",
@@ -70,13 +74,21 @@ pub fn check_spoken(protocol: u32) -> Result<()> {
     Ok(())
 }
 
-fn check_dispensable(cluster: &Cluster, names: &[String]) -> Result<()> {
+/// During a move, a shard needs both those that its table names and those that it still has.
+fn check_dispensable(
+    cluster: &Cluster,
+    membership_of: impl Fn(ShardId) -> Membership,
+    names: &[String],
+) -> Result<()> {
     names.iter().try_for_each(|name| find_node(cluster, name).map(drop))?;
     let (quorums, is_named) = (cluster.quorums(), |it: &&str| names.iter().any(|name| name == it));
     let spare = quorums.acceptors() - quorums.prepare().max(quorums.accept());
     for shard in cluster.shards() {
+        let now = membership_of(shard.id);
+        let present = now.positions().map(|it| it.1).chain(now.places().map(|it| it.1));
+        let members = BTreeSet::from_iter(shard.members().chain(present.map(|it| &*it.name)));
         ensure!(
-            shard.members().filter(is_named).count() <= spare,
+            members.into_iter().filter(is_named).count() <= spare,
             "nothing was changed: shard {} can do without at most {spare} of its nodes",
             shard.id
         );
@@ -135,6 +147,21 @@ mod tests {
             assert!(obstacles_with(name, speaks, true).is_empty());
         }
         assert!(obstacles_with("keeper-b1", Some(1), true)[0].contains("must be stopped"));
+    }
+
+    /// TJ8.
+    #[test]
+    fn an_acceptor_that_a_shard_is_leaving_counts_among_those_left_out() {
+        let before =
+            Cluster::parse(&config::with_shards(cluster().text(), 2).unwrap(), "").unwrap();
+        let spare = "[[node]]\nname = 'spare'\nrole = 'acceptor'\nzone = 'site-a'\nshare = 1\n\
+                     machine = 'spare'\naddress = '127.0.0.1:4040'\n";
+        let (nodes, tables) = before.text().split_once("[[shard]]").unwrap();
+        let text = format!("{nodes}{spare}[[shard]]{}", tables.replace("acceptor-1", "spare"));
+        let after = Cluster::parse(&text, "").unwrap();
+        let names = ["acceptor-1", "acceptor-2", "acceptor-3"].map(String::from);
+        check_dispensable(&after, |shard| after.membership(shard), &names).unwrap();
+        check_dispensable(&after, |shard| before.membership(shard), &names).unwrap_err();
     }
 
     #[test]

@@ -189,6 +189,11 @@ fn check_fixed(old: &Cluster, new: &Cluster) -> Result<(), Refusal> {
             old.partitioning == new.partitioning,
         ),
         ("the number of keepers in a shard", keepers(old) == keepers(new)),
+        // Keepers would wait for slots that never were. A lower one only undoes that.
+        (
+            "`inherited_slots`",
+            old.shards().iter().all(|it| new.inherited_slots(it.id) <= old.inherited_slots(it.id)),
+        ),
     ];
     let broken = checks.into_iter().find(|(_, is_same)| !is_same);
     broken.map_or(Ok(()), |(what, _)| Err(Refusal::Fixed(what.to_owned())))

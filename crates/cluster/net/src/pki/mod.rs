@@ -21,8 +21,8 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
 pub use authority::{Authority, LIFETIME};
-pub use profile::LOOPBACK;
-pub use requests::{accept, request};
+pub use profile::{LOOPBACK, lacks_a_host, with_new_hosts};
+pub use requests::{accept, is_requested, request};
 pub use summary::Summary;
 pub use trusted::{has_outside_authority, issuing_authority};
 pub use trusted::{retire_earlier_authorities, trust_outside_authority};

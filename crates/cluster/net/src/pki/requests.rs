@@ -53,6 +53,10 @@ pub fn accept(cluster: &Cluster, signed: &Path) -> Result<String> {
     Ok(holder.to_owned())
 }
 
+pub fn is_requested(cluster: &Cluster, holder: &str) -> bool {
+    paths(cluster, holder)[1].exists()
+}
+
 pub(super) fn folder(cluster: &Cluster) -> PathBuf {
     cluster.pki_dir().join("requests")
 }

@@ -103,12 +103,20 @@ impl Editor {
         let change = Change { old: &committed, new: &self.file };
         let line = |(setting, nodes): (_, Vec<_>)| format!("\n  {setting}: {}", nodes.join(", "));
         let lines = String::from_iter(change.restarts().into_iter().map(line));
-        (!lines.is_empty()).then(|| {
+        let restarts = (!lines.is_empty()).then(|| {
             format!(
                 "These settings are read only at a start. Give each of these nodes its new \
                  cluster.toml, and restart them one at a time:{lines}"
             )
-        })
+        });
+        let renamed = pki::with_new_hosts(&committed, &self.file).join(" ");
+        let certificates = (!renamed.is_empty()).then(|| {
+            format!(
+                "Clients refuse a keeper whose certificate lacks the host that they dial. Run \
+                 `blindlog cert issue {renamed}`, and give each its new certificate with that file."
+            )
+        });
+        restarts.into_iter().chain(certificates).reduce(|first, second| first + "\n" + &second)
     }
 
     /// A copy to edit, and then to [commit](Self::commit).
@@ -145,6 +153,7 @@ impl Editor {
     async fn complete(&self, draft: &mut ClusterFile) -> Result<Cluster> {
         let edited = draft.parse().context("nothing was changed")?;
         self.revoke_removed(draft, &edited).await?;
+        check_no_lockout(&draft.parse()?)?;
         // This makes their replacements final.
         for node in edited.nodes().iter().filter(|it| it.former_generation.is_some()) {
             draft.entry("node", &node.name)?.remove(FORMER_GENERATION);
@@ -235,6 +244,18 @@ impl Editor {
         keys.retain(|key| !edited.revoked_keys.contains(key));
         draft.revoke(&keys)
     }
+}
+
+/// This folder could then neither see the change through nor undo it.
+fn check_no_lockout(new: &Cluster) -> Result<()> {
+    let own = pki::identity_of(new, pki::CLIENT)?;
+    let name = own.bearer.name();
+    ensure!(
+        new.client(name).is_some_and(|it| it.admin) && !own.is_revoked(new),
+        "nothing was changed, since that would lock this folder out. Its certificate is that of \
+         {name}: keep that client and its `admin`, or make this change in another administrator's folder"
+    );
+    Ok(())
 }
 
 /// Keeps other commands out of this folder, until the result is dropped.

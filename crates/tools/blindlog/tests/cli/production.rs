@@ -386,6 +386,13 @@ fn an_existing_ca_signs_requests_and_later_hands_over_a_key() {
     let _nodes = start_from_bundles(&site);
     assert!(call(&site, "machines/pharmacy", "put prescription/1 aspirin"));
 
+    // TJ7: another folder revokes while a request is out.
+    shell(&site, "cp -a admin second");
+    admin(&site, "cert issue pharmacy").unwrap();
+    site.run("cert revoke --earlier pharmacy --config second/cluster.toml").unwrap();
+    assert_refused(sign("pharmacy", "-copy_extensions copy"), "revoked");
+    admin(&site, "fetch").unwrap();
+
     assert_refused(admin(&site, "cert new-authority --ca root.pem --ca-key issuing.key"), "no CA");
     admin(&site, "cert new-authority --ca issuing.pem --ca-key issuing.key").unwrap();
     hand_out(&site);

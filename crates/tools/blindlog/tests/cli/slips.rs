@@ -86,3 +86,30 @@ fn history_is_shown_and_only_a_confirmed_change_shortens_it() {
     edit("\"ssms\"", "\"shamir\"");
     assert!(site.run("apply --dry-run").is_err());
 }
+
+/// TJ5.
+#[test]
+fn no_edit_locks_its_own_folder_out() {
+    let site = Site::new();
+    let (_dev, text) = (site.dev(""), site.config());
+    let other = "\n[[client]]\nname = \"ops\"\nadmin = true\n";
+    let renamed = text.replace("name = \"client\"", "name = \"ops\"");
+    for edited in [renamed, text.replace("\nadmin = true", "") + other] {
+        std::fs::write(site.path("cluster.toml"), edited).unwrap();
+        assert_refused(site.run("apply --yes"), "would lock this folder out");
+    }
+}
+
+/// TJ3.
+#[test]
+fn a_keepers_new_host_calls_for_a_new_certificate() {
+    let site = Site::new();
+    let _dev = site.dev("");
+    let moved = site.config().replacen("client = \"127.0.0.1", "client = \"127.0.0.4", 1);
+    std::fs::write(site.path("cluster.toml"), moved).unwrap();
+    assert!(site.run("apply").unwrap().contains("`blindlog cert issue keeper-a1`"));
+    let lacking = || site.run("cert list").unwrap().matches("LACKS A HOST").count();
+    assert_eq!(lacking(), 1);
+    site.run("cert issue keeper-a1").unwrap();
+    assert_eq!(lacking(), 0);
+}

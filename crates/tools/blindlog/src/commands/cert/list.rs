@@ -20,7 +20,10 @@ pub async fn show(cluster: &Cluster) -> Result<()> {
         let running = in_use.iter().find(|(node, _)| Some(*node) == cluster.node(holder));
         let said = running.and_then(|(_, said)| said.as_ref());
         let shown = said.unwrap_or(&latest);
+        let keeper = cluster.keepers().find(|it| it.name == holder);
+        let lacks_a_host = keeper.is_some_and(|it| pki::lacks_a_host(cluster, it).unwrap_or(true));
         let notes = [
+            (lacks_a_host, "LACKS A HOST that clients dial, so issue it again"),
             (cluster.node(holder).is_some() && said.is_none(), "does not answer"),
             (shown.is_revoked(cluster, holder), "REVOKED"),
             (shown.expires_soon(), "EXPIRES SOON"),

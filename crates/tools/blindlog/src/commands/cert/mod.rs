@@ -134,6 +134,11 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Accept { folder, files } => {
             let cluster = folder.load()?;
             bundle::check(&cluster)?;
+            let is_renewed = |name: &&str| {
+                pki::is_requested(&cluster, name) && pki::certificate_path(&cluster, name).exists()
+            };
+            let renewed = Vec::from_iter(pki::holders(&cluster).filter(is_renewed));
+            let cluster = with_latest_series(&cluster, &renewed).await?;
             let mut names = Vec::new();
             let outcome = files
                 .iter()

@@ -31,7 +31,9 @@ Eight cores had no other work, though the disk and the memory were shared. The o
 
 There was no time for 30 runs of each. **Not run:** Kubernetes' TestCompact (K182), the campaign's rounds and the promise check's `moves` (K183), and `LatencyIsAsUsualSoonAfterHealing` (PC5).
 
-**The failures** all came at a load average near 200, where a test got about one core. The first test's clusters went on refusing after the cure, since they could not carry its fixed 12 MB/s.
+Two of those rounds, `stuck-shard/0` and `nesting/0`, were begun on four cores, and stopped after seven minutes with no verdict.
+
+**The failures** all came at a load average near 200, where a test got about one core. The first test's clusters went on refusing after the cure. Their overloads kept ending and beginning, so we take it that they could not carry its fixed 12 MB/s.
 The second got 187 and 192 answers in its 90 s, and none was an error. We stopped that series early, and changed nothing for them.
 
 **K157** did not show, so it still has no cause, and no test that fails steadily.

@@ -31,12 +31,27 @@ Shards no longer close under the puts of `TestStatusNamesTheNodesThatHaveNoFreeI
 
 **Cost.** 65 inodes on each node. With under 384 free inodes, or more where cleaning is owed room, puts are refused although the next few might have needed no file. No format or message changed.
 
+## Restarts used up the files that were set aside
+
+A tester of that fix found that each restart took one or two of the 64 files for each shard, and left a small segment behind. With eight shards the ninth restart could not open a shard.
+
+**Fix.** With fewer than 1,024 inodes free:
+
+- Opening a log joins its last segments into one, up to 1 MiB of them (`segments/join.rs`). That is a copy, as a repair makes, so release 0.2.0 reads it.
+- A file that the node deletes is emptied, and goes back among the 64. It is first renamed to a spare, so that no crash brings it back empty under its own name.
+- The ballast is filled once in each run if the bytes are there. The writes of each restart are charged to it, and some fifty used it up.
+
+**Wrong guesses.** Joining alone passed seven runs of eight. An empty tail was still open when it was deleted, so a standby lost one inode at each start. Writing on in the old tail would need no file at all, but no start writes over what may be torn.
+
+**Tests.** `TestReadsGoOnThroughManyRestartsWithNoFreeInodes`, and two in `segments/tests/crashes.rs`. Once, by hand, three keepers restarted 80 times and kept their files.
+
+**Cost.** On such a disk, a start copies up to 1 MiB for each shard, and each deletion takes two syncs. Other disks see one more `fstatvfs` for each deletion.
+
 ## What is left
 
-The limits of [a disk that something else has filled](reads-on-disks-that-others-filled.md#what-is-still-open) hold here too, since those last writes are charged to the ballast. A tester of the fix showed the first two of these, and the rest is by reading:
+The limits of [a disk that something else has filled](reads-on-disks-that-others-filled.md#what-is-still-open) hold here too, since those last writes are charged to the ballast. The rest is by reading:
 
-- Each restart takes one or two of the 64 files for each shard. Once they are spent, a restarted node cannot open its shard until there are inodes. With eight shards, that was the ninth restart. `TestReadsGoOnThroughManyRestartsWithNoFreeInodes` is expected to fail.
-- Each restart also leaves a small segment, which is not cleaned while the log is small. On a disk with 72 inodes over the threshold, eight restarts left an emptied store refusing puts, and 32 left it refusing deletes. That is a cost of the fix: free some inodes.
-- Nor can a keeper whose index was making a new tree at the moment when the last inode went, as with the last byte.
+- Each failover without a restart still spends some of the ballast, and a log that grows by megabytes in this state still takes files.
+- A keeper cannot open its shard if its index was making a new tree at the moment when the last inode went, as with the last byte.
 - A user's disk quota, which `statvfs` does not show, is not counted.
 - A file system that reports inodes in use and none free, although it has no limit, would count as full.

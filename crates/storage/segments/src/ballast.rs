@@ -11,10 +11,10 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use rustix::fs::{FallocateFlags, StatVfs};
+use rustix::fs::FallocateFlags;
 
 use crate::inodes::Inodes;
 
@@ -35,6 +35,7 @@ pub struct Ballast {
     reserve_bytes: u64,
     wanted_bytes: AtomicU64,
     held_bytes: AtomicU64,
+    is_first_refill: AtomicBool,
     pub(crate) inodes: Inodes,
 }
 
@@ -46,6 +47,7 @@ impl Ballast {
             reserve_bytes,
             wanted_bytes: BYTES_MAX.min(reserve_bytes / RESERVE_DIVISOR).into(),
             held_bytes: path.metadata().map_or(0, |it| it.blocks() * 512).into(),
+            is_first_refill: true.into(),
             path: path.into(),
             inodes: Inodes::new(folder, reserve_bytes),
         }
@@ -85,16 +87,25 @@ impl Ballast {
 
     /// A disk with more free bytes than any ballast lacks something else, such as inodes.
     fn could_help(&self) -> bool {
-        let is_short = |it: StatVfs| it.f_bavail.saturating_mul(it.f_frsize) < BYTES_MAX;
-        self.bytes() > 0 && rustix::fs::statvfs(&*self.path.lock()).is_ok_and(is_short)
+        self.bytes() > 0 && self.real_free_bytes().is_some_and(|it| it < BYTES_MAX)
     }
 
-    /// Takes its room again, once half of the reserve is free.
+    /// Whatever the inodes. None without its file.
+    fn real_free_bytes(&self) -> Option<u64> {
+        let space = rustix::fs::statvfs(&*self.path.lock()).ok()?;
+        Some(space.f_bavail.saturating_mul(space.f_frsize))
+    }
+
+    /// Takes its room again, once half of the reserve is free. A disk that lacks only inodes has that
+    /// room once in each run, so that restarts do not use it up.
     pub fn refill(&self, free_bytes: u64) {
-        if free_bytes < self.reserve_bytes / 2 {
+        let is_ample = |bytes| bytes >= self.reserve_bytes / 2;
+        let is_first = self.is_first_refill.swap(false, Relaxed);
+        if is_ample(free_bytes) {
+            self.inodes.refill();
+        } else if !(is_first && self.real_free_bytes().is_some_and(is_ample)) {
             return;
         }
-        self.inodes.refill();
         let wanted_bytes = self.wanted_bytes.load(Relaxed);
         if self.bytes() >= wanted_bytes {
             return;

@@ -34,6 +34,10 @@ pub trait Disk: Send + Sync {
 
     fn free_bytes(&self) -> io::Result<u64>;
 
+    fn is_short_of_inodes(&self) -> bool {
+        false
+    }
+
     /// How many files its reader may keep open for later.
     fn cached_files_max(&self) -> usize {
         descriptors::CACHED_FILES_MAX

@@ -3,7 +3,8 @@
 //! They are counted as bytes, so a disk that lacks them is low, and then full, by the same rules.
 //! A full disk must still take the few writes that reads wait for, and those may need new files.
 //! So a node keeps some empty ones. It renames one into place, which gives nobody else a chance
-//! at its inode. A failure here leaves the node as it would be without them.
+//! at its inode. A file that it deletes meanwhile is emptied and kept in the same way.
+//! A failure here leaves the node as it would be without them.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -11,7 +12,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use rustix::fs::StatVfs;
+use rustix::fs::{CWD, RenameFlags, StatVfs, renameat_with};
 
 const FOLDER: &str = "inodes";
 
@@ -24,6 +25,9 @@ const FREE_MIN: u64 = 128;
 
 /// So many more are worth the reserve. By default that is 4 MiB each, as on the sparsest ext4.
 const FREE_PER_RESERVE: u64 = 256;
+
+/// With fewer free a node saves inodes, well before puts would be refused.
+const FREE_WHEN_SHORT: u64 = 1024;
 
 /// What a file system that reports no size, such as ramfs, is taken to have free.
 const UNSIZED_BYTES: u64 = 1 << 50;
@@ -61,6 +65,15 @@ impl Inodes {
             tracing::warn!("low on space for files: {} inodes are free", space.f_favail);
         }
         free_bytes.min(worth_bytes)
+    }
+
+    pub fn are_short(&self, space: &StatVfs) -> bool {
+        self.folder.is_some() && space.f_files > 0 && space.f_favail < FREE_WHEN_SHORT
+    }
+
+    /// Keeps the empty file at `path`, if it lacks one. Returns whether it did.
+    pub fn take_back(&self, path: &Path) -> bool {
+        self.paths().any(|held| renameat_with(CWD, path, CWD, held, RenameFlags::NOREPLACE).is_ok())
     }
 
     /// Moves an empty file to `path`, unless something is there. Returns whether it could.

@@ -60,6 +60,7 @@ mod disk;
 mod encrypted;
 mod frame;
 mod inodes;
+mod join;
 mod journal;
 mod keyring;
 mod log;

@@ -58,7 +58,7 @@ impl Log {
         let (tail, file) = recovered.repair(&*disk, keyring.is_some())?;
         recovered.catalog.next_serial = tail.serial + 1;
         let span = recovered.catalog.span.clone();
-        Ok(Self {
+        let log = Self {
             writer: FileWriter::new(&*disk, file)?,
             sizes: Sizes::new(segment_bytes, disk.block_bytes()),
             reader: Reader { disk, catalog: Arc::new(Mutex::new(recovered.catalog)), keyring },
@@ -71,7 +71,11 @@ impl Log {
             journal: None,
             is_journal_stale: false,
             tail_has_past: false,
-        })
+        };
+        if log.reader.disk.is_short_of_inodes() {
+            log.reclaimer().join()?;
+        }
+        Ok(log)
     }
 
     /// Includes entries that are not synced yet. The next one appended gets the number `end`.

@@ -62,6 +62,8 @@ impl Recovered {
         if let Some((mut segment, (_, table))) = old_tail {
             let file = disk.open_to_write(&segment.name.to_string())?;
             segment.bytes = add_table(disk, &*file, segment.name, &table)?;
+            // If it is empty it is deleted, and only a closed file's inode can be kept.
+            drop(file);
             self.settle(disk, segment)?;
             disk.sync_names()?;
         }

@@ -15,6 +15,8 @@ struct World {
     /// Some logs get one at a restart, as at an upgrade.
     keyring: Option<Keyring>,
     may_encrypt: bool,
+    /// As on a disk that is short of inodes.
+    joins: bool,
     log: Log,
     /// Every entry that may be in the log.
     entries: BTreeMap<u64, Bytes>,
@@ -25,18 +27,37 @@ struct World {
 
 #[test]
 fn what_was_synced_survives_and_nothing_else_appears() {
-    run(false);
+    run(false, false);
 }
 
 #[test]
 fn so_it_is_while_a_log_is_being_encrypted() {
-    run(true);
+    run(true, false);
 }
 
-fn run(may_encrypt: bool) {
+#[test]
+fn so_it_is_if_each_opening_joins_the_segments() {
+    run(false, true);
+}
+
+/// A17.
+#[test]
+fn openings_that_join_leave_two_files_however_many_they_are() {
+    let disk = Arc::new(MemoryDisk::new());
+    for number in 0..20_u8 {
+        let mut log = Log::open(disk.clone(), Options { segment_bytes: 1 << 20 }).unwrap();
+        log.reclaimer().join().unwrap();
+        log.append(&[[number]]).unwrap();
+        log.sync().unwrap();
+        assert!(disk.list().unwrap().len() <= 2);
+        assert_eq!(log.reader().read_run(0..99, 999).unwrap().concat(), Vec::from_iter(0..=number));
+    }
+}
+
+fn run(may_encrypt: bool, joins: bool) {
     for seed in 0..3000 {
         println!("seed {seed}");
-        let mut world = World { may_encrypt, ..World::new(seed) };
+        let mut world = World { may_encrypt, joins, ..World::new(seed) };
         for _ in 0..150 {
             if world.rng.random_ratio(1, 10) {
                 world.disk.cut_power_after(world.rng.random_range(0..12));
@@ -68,6 +89,7 @@ impl World {
             options,
             keyring: None,
             may_encrypt: false,
+            joins: false,
             log,
             entries: BTreeMap::new(),
             trimmed: 0,
@@ -130,6 +152,9 @@ impl World {
             else {
                 continue;
             };
+            if self.joins && log.reclaimer().join().is_err() {
+                continue;
+            }
             self.log = log;
             assert_eq!(self.log.span(), read_only.span());
             self.durable = self.log.span().end;

@@ -19,7 +19,7 @@ use rustix::fs::{Advice, FallocateFlags, Mode, OFlags};
 
 use super::huge_page::HugePage;
 use super::side_thread::SideThread;
-use super::spares::{Spares, is_spare};
+use super::spares::{Spares, empty, is_spare};
 use super::{Disk, File, Job, WriteBuffer, page_cache};
 use crate::frame::Blocks;
 use crate::{Account, Unreadable, without_salt};
@@ -141,6 +141,11 @@ impl Disk for RealDisk {
         Ok(self.account.ballast().inodes.free_bytes(&rustix::fs::fstatvfs(&self.folder)?))
     }
 
+    fn is_short_of_inodes(&self) -> bool {
+        let inodes = &self.account.ballast().inodes;
+        rustix::fs::fstatvfs(&self.folder).is_ok_and(|space| inodes.are_short(&space))
+    }
+
     fn cached_files_max(&self) -> usize {
         descriptors::share(Use::CachedFiles)
     }
@@ -182,10 +187,21 @@ impl Disk for RealDisk {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path_to_change(name)?)
+        let path = self.path_to_change(name)?;
+        if !self.is_short_of_inodes() {
+            return fs::remove_file(path);
+        }
+        // Whatever took the other inodes would take this one too.
+        let emptied = empty(&path, || self.sync_names())?;
+        emptied
+            .filter(|it| !self.account.ballast().inodes.take_back(it))
+            .map_or(Ok(()), fs::remove_file)
     }
 
     fn retire(&self, name: &str) -> io::Result<()> {
+        if self.is_short_of_inodes() {
+            return self.remove(name);
+        }
         self.spares()?.give(&self.path.join(name), self.caches_new_files.load(Relaxed))
     }
 

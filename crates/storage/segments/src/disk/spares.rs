@@ -159,6 +159,21 @@ pub fn is_spare(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension == EXTENSION)
 }
 
+/// Deletes a file as far as its name and bytes go, and returns the empty spare that is left.
+/// There is none if anyone else could see it change, or if the disk is too full to rename it.
+pub fn empty(path: &Path, sync_names: impl Fn() -> io::Result<()>) -> io::Result<Option<PathBuf>> {
+    let spare = path.with_added_extension(EXTENSION);
+    let Some(file) = open_alone(path).filter(|_| fs::rename(path, &spare).is_ok()) else {
+        return fs::remove_file(path).map(|()| None);
+    };
+    // No crash may bring it back empty under its former name.
+    sync_names()?;
+    if file.set_len(0).is_err() {
+        return fs::remove_file(spare).map(|()| None);
+    }
+    file.sync_all().map(|()| Some(spare))
+}
+
 fn sweep(queue: &Weak<Queue>) {
     while let Some(queue) = queue.upgrade() {
         let stale = queue.lock().pop_front_if(|spare| spare.until <= Instant::now());

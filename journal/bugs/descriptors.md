@@ -22,5 +22,13 @@ and a keeper tied up some thirty sockets for each stream to a peer that never an
 **Cost.** One `getrlimit` for each connection accepted and each file opened for reading. Under a low limit a keeper takes fewer clients than it could while all went well:
 about 130 connections with 1,024 files, and 4,800 with 20,000. A layout that barely ran under its limit no longer starts. Speed was not measured.
 
-**Not run.** An index so large that puts are refused for descriptors; that refusal says "database space exceeded". A move onto a machine whose limit is too low for it
-is not refused: the node warns, and its shares fall to their least.
+**Not run.** An index so large that puts are refused for descriptors.
+
+## K168: the tools did not know the limit
+
+An independent check of the known limits listed two gaps. A move onto a machine whose limit was too low was not refused. And a keeper that lacked descriptors was only called `low on space`, which sent its operator to the disk.
+
+Each node's status now has its limit, and whether that is too low. The check of a move's room holds the limit against the new layout, and `status` names it. A node of release 0.2.0 reports neither, and is taken to fit.
+The tests are in `verify/scenarios/open_files_test.go`. It costs nothing.
+
+Clients are still told `database space exceeded`. etcd's clients know that error by its exact text, and it rightly tells them that puts are refused while reads and deletes go on.

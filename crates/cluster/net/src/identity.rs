@@ -147,7 +147,8 @@ impl Identity {
     }
 
     /// Adds what every node says of itself: its `release`, `generation` and `certificate`, the
-    /// `configuration_version` that it has heard of, and whether it `runs_on_old_settings`.
+    /// `configuration_version` that it has heard of, whether it `runs_on_old_settings`, its
+    /// `open_files_max`, and whether it `lacks_open_files`.
     pub fn add_to_status(&self, mut status: Value) -> Value {
         if let Some(fields) = status.as_object_mut() {
             fields.insert("release".to_owned(), serde_json::json!(crate::Release::own()));
@@ -156,6 +157,8 @@ impl Identity {
             let version = self.view().directory().version();
             fields.insert("configuration_version".to_owned(), version.into());
             fields.insert("runs_on_old_settings".to_owned(), self.runs_on_old_settings().into());
+            fields.insert("open_files_max".to_owned(), descriptors::limit().into());
+            fields.insert("lacks_open_files".to_owned(), descriptors::are_short().into());
             if self.node().role == config::Role::Acceptor {
                 let view = self.view();
                 let names = view.latest().keepers().map(|it| &it.name);

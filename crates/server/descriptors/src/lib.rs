@@ -72,8 +72,7 @@ pub struct Held(usize);
 /// The layout counts even if the limit is too low for it.
 pub fn plan(layout: Layout) -> Result<(), TooFew> {
     STATE.lock().0 = Some(layout);
-    let (limit, needed) = (limit(), layout.needed + SPARE_AT_START);
-    if limit < needed { Err(TooFew { limit, needed }) } else { Ok(()) }
+    layout.fits(limit())
 }
 
 /// How many descriptors `purpose` may have open now. At least two.
@@ -112,6 +111,12 @@ pub fn wait_for<T>(mut open: impl FnMut() -> io::Result<T>) -> io::Result<T> {
 }
 
 impl Layout {
+    /// Fails if a node with this layout would not start under `limit`.
+    pub fn fits(&self, limit: usize) -> Result<(), TooFew> {
+        let needed = self.needed + SPARE_AT_START;
+        if limit < needed { Err(TooFew { limit, needed }) } else { Ok(()) }
+    }
+
     /// In 32nds. Two are nobody's: they cover files that are open for a moment.
     fn share(&self, spare: usize, purpose: Use) -> usize {
         let parts = |count| spare.max(SPARE_MIN) / 32 * count;
@@ -153,7 +158,7 @@ impl Drop for Held {
     }
 }
 
-fn limit() -> usize {
+pub fn limit() -> usize {
     // Linux allows no more than this.
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 31) as usize
 }

@@ -3,7 +3,7 @@
 //! It counts only live records, and gives a machine credit for every shard that is to leave it. A
 //! node that does not answer is taken to have room: at worst its move waits, and `status` says why.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use config::{Cluster, Node, Role, Shard};
 use paxos::Sharing;
@@ -11,6 +11,7 @@ use paxos::Sharing;
 use crate::admin::editor::Editor;
 use crate::health::census::{Answer, Census};
 use crate::health::survey::Survey;
+use crate::process::open_files;
 
 #[derive(clap::Args)]
 pub struct RoomCheck {
@@ -41,6 +42,18 @@ impl RoomCheck {
             })
         };
         let targets = census.answers.iter().filter(|it| it.is_listed && gains_a_shard(&it.node));
+        for Answer { node, said, .. } in targets.clone() {
+            if let Some(limit) = said.as_ref().ok().and_then(|it| it["open_files_max"].as_u64()) {
+                (open_files::layout(file, wanted, node, 1).fits(limit as usize)).with_context(
+                    || {
+                        format!(
+                            "nothing was changed, because {} cannot take these moves",
+                            node.name
+                        )
+                    },
+                )?;
+            }
+        }
         let shortages = Vec::from_iter(targets.filter_map(|it| shortage(it, wanted, &surveys)));
         ensure!(
             shortages.is_empty(),

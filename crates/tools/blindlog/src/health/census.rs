@@ -267,6 +267,8 @@ fn known_figures(cluster: &Cluster, said: &Value) -> Value {
         "room_to_join_bytes": said["room_to_join_bytes"].as_u64(),
         "release": net::Release::deserialize(&said["release"]).ok(),
         "runs_on_old_settings": said["runs_on_old_settings"].as_bool(),
+        "open_files_max": said["open_files_max"].as_u64(),
+        "lacks_open_files": said["lacks_open_files"].as_bool(),
         "generation": said["generation"].as_u64(),
         "certificate": certificate.filter(|it| it.trusts.len() <= AUTHORITIES_MAX),
         "configuration_version": said["configuration_version"].as_u64(),

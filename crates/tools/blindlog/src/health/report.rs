@@ -287,6 +287,8 @@ fn troubles(answer: &Answer, places: &[Place]) -> Vec<String> {
         places.iter().copied().any(is_cut_off).then(|| "the leader cannot reach it".to_owned()),
         left_out.map(|what| format!("waiting for {what}")).next(),
         count(sum(places.iter().map(|(survey, seen)| survey.damaged_slots(seen))), "damaged slot"),
+        (answer.said.as_ref().is_ok_and(|it| it["lacks_open_files"] == true))
+            .then(|| "its limit on open files is too low; raise it with `prlimit`".to_owned()),
         is_low.then(|| "low on space".to_owned()),
         (sum(keepers().map(|it| it.clear_bytes)).filter(|&bytes| bytes > 0)).map(|bytes| {
             format!("{} of its files are not encrypted yet", bytesize::ByteSize(bytes))

@@ -1,6 +1,6 @@
 //! How many descriptors a node cannot do without. [`descriptors`] divides the rest.
 
-use config::{Cluster, Node, Role};
+use config::{Cluster, Node, Role, Shard};
 use descriptors::{Layout, TooFew};
 use net::{Identity, Topic, streams_of_link};
 
@@ -18,19 +18,24 @@ const CALL_LINKS: usize = 2;
 
 /// Fails if the limit is too low for what `cluster` asks of `node`.
 pub fn plan(cluster: &Cluster, node: &Node, threads: usize) -> Result<(), TooFew> {
+    descriptors::plan(layout(cluster, cluster.shards(), node, threads))
+}
+
+/// What `node` needs if these are the cluster's `shards`.
+pub fn layout(cluster: &Cluster, shards: &[Shard], node: &Node, threads: usize) -> Layout {
     // At either end: two for each stream, and a timer.
     let link = |to, topic| 2 * usize::from(streams_of_link(cluster, to, topic)) + 1;
     let (mut needed, mut folders) = (BASE + PER_THREAD * threads, 0);
-    for shard in cluster.shards().iter().filter(|shard| shard.lists(&node.name)) {
-        let links = cluster.members(shard).filter(|it| it.name != node.name).map(|peer| {
-            match (node.role, peer.role) {
+    for shard in shards.iter().filter(|shard| shard.lists(&node.name)) {
+        let members = shard.members().filter_map(|name| cluster.node(name));
+        let links =
+            members.filter(|it| it.name != node.name).map(|peer| match (node.role, peer.role) {
                 (Role::Keeper, Role::Keeper) => {
                     2 * SHARD_LINKS * link(Role::Keeper, Topic::Shard(shard.id))
                 }
                 (Role::Acceptor, Role::Acceptor) => 0,
                 _ => link(Role::Acceptor, Topic::Shard(shard.id)),
-            }
-        });
+            });
         needed += SHARD_FILES + links.sum::<usize>();
         folders += FOLDERS_PER_SHARD;
     }
@@ -42,7 +47,7 @@ pub fn plan(cluster: &Cluster, node: &Node, threads: usize) -> Result<(), TooFew
             needed += 2 * CALL_LINKS * link(Role::Keeper, Topic::Calls);
         }
     }
-    descriptors::plan(Layout { needed, folders, has_clients: node.role == Role::Keeper })
+    Layout { needed, folders, has_clients: node.role == Role::Keeper }
 }
 
 /// Plans again whenever shards move.

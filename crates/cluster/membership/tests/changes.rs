@@ -104,7 +104,10 @@ fn what_shares_depend_on_is_fixed_and_the_layout_must_be_sound() {
     assert_refused(log.substitute("= \"ssms\"", "= \"shamir\""), "the sharing is fixed");
     assert_refused(log.substitute("accept = 5", "accept = 6"), "[quorums] is fixed");
     assert_refused(log.substitute("format = 3", "format = 3\npartition_depth = 2"), "is fixed");
-    assert_refused(log.substitute("format = 3", "format = 3\ninherited_slots = 1000"), "is fixed");
+    assert_refused(
+        log.substitute("format = 3", "format = 3\ninherited_slots = [0, 9]"),
+        "is fixed",
+    );
     assert_refused(log.edit(&[("keeper-a1", "zone", "'provider-c'")]), "readable records");
     assert_refused(log.substitute("format = 3", "format = 1"), "reads only formats 2 and 3");
 }

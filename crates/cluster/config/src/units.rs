@@ -9,9 +9,14 @@ use serde::de::{Deserialize, Deserializer, Error};
 
 use crate::PublicKey;
 
+/// More means "no limit", and would overflow in sums. It is not refused, since a log may have committed it.
+const BYTES_MAX: u64 = 1 << 56;
+const TIME_MAX: Duration = Duration::from_secs(500 * 366 * 86_400);
+
 /// A span of time such as "700ms", which may be zero.
 pub fn delay<'de, D: Deserializer<'de>>(input: D) -> Result<Duration, D::Error> {
     humantime::parse_duration(&text(input)?)
+        .map(|time| time.min(TIME_MAX))
         .map_err(|_| Error::custom(r#"write a time with its unit, such as "700ms" or "5s""#))
 }
 
@@ -24,7 +29,7 @@ pub fn duration<'de, D: Deserializer<'de>>(input: D) -> Result<Duration, D::Erro
 /// A number of bytes above zero, such as "64MiB".
 pub fn size<'de, D: Deserializer<'de>, T: TryFrom<u64>>(input: D) -> Result<T, D::Error> {
     let size = text(input)?.parse().ok().filter(|&ByteSize(bytes)| bytes > 0);
-    size.and_then(|ByteSize(bytes)| bytes.try_into().ok())
+    size.and_then(|ByteSize(bytes)| bytes.min(BYTES_MAX).try_into().ok())
         .ok_or_else(|| Error::custom(r#"write a size above zero, such as "64MiB""#))
 }
 

@@ -57,6 +57,14 @@ fn a_batch_is_closed_before_it_outgrows_a_frame() {
 }
 
 #[test]
+fn an_enormous_size_or_time_can_still_be_added_to() {
+    let knobs = "[tuning]\nreserve_bytes = '15EiB'\nscrub_interval = '500000000000years'";
+    let tuning = parse(&edited(&[("[tuning]", knobs)])).tuning.clone();
+    assert!(tuning.reserve_bytes.checked_mul(16).is_some());
+    assert!(std::time::Instant::now().checked_add(16 * tuning.scrub_interval).is_some());
+}
+
+#[test]
 fn the_dev_cluster_is_larkspur() {
     let cluster = parse(&DEV.to_toml());
     assert_eq!((cluster.id, cluster.sharing), (DEV.id, Sharing::Ssms));

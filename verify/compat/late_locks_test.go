@@ -162,3 +162,24 @@ func TestAKeeperThatIsCutOffSendsItsWaitersAndObserversAway(t *testing.T) {
 	c.Heal()
 	awaitCount(t, elsewhere, "chief/", 1)
 }
+
+// TJ9
+func TestAWaiterThatLosesItsRightsLeavesTheQueue(t *testing.T) {
+	c := cluster.ForTest(t, cluster.Options{Direct: true})
+	allow := func(prefix string) {
+		all, own := []string{""}, []string{prefix}
+		admit(t, c, table{"name": "client", "read": all, "write": all, "admin": true}, table{"name": "ward", "read": own, "write": own})
+	}
+	allow("ward/")
+	admin, ward := connect(t, c), enrol(t, c, "ward")
+	await(t, ward, v3.OpGet("ward/"), nil)
+	grantAll(t, ward, 1, 2)
+	succeeds(t, begin(t, bounded(t), admin, lock+"Lock", "ward", 1))
+	waiter := begin(t, bounded(t), ward, lock+"Lock", "ward", 2)
+	awaitCount(t, admin, "ward/", 2)
+	allow("other/")
+	if told := waiter(); !strings.Contains(told, "permission denied") {
+		t.Fatal(told)
+	}
+	awaitCount(t, admin, "ward/", 1)
+}

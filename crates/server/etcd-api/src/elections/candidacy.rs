@@ -191,7 +191,7 @@ impl Candidacy {
     }
 
     /// A call without an id gets one here, so that it can learn what became of an entry that timed out.
-    /// Once the call is given up, it asks that with an entry which cannot succeed.
+    /// Once the call is given up or denied, it asks that with an entry which cannot succeed.
     async fn enter(&self) -> Result<Found, Status> {
         let (election, key, lease) = (&self.election, self.key(), self.request.lease);
         let value = self.request.value.clone();
@@ -207,11 +207,19 @@ impl Candidacy {
             .unwrap_or_else(|| election.new_id())
             .of_step(Step::Entering.number_in(self.round));
         let entering = |witness| async move {
-            let txn = || if self.caller.is_closed() { &void } else { &entry };
-            let send = || election.transact(txn(), Some(id), &witness);
+            let send = || election.transact(&entry, Some(id), &witness);
+            let repeat = || async {
+                if !self.caller.is_closed() {
+                    match send().await {
+                        Err(error) if error.code() == Code::PermissionDenied => {}
+                        sent => return sent,
+                    }
+                }
+                election.retract(&void, Some(id), &witness).await
+            };
             match send().await {
                 Err(error) if errors::is_unknown_outcome(&error) => {
-                    let sent = election.persist(send, pending()).await;
+                    let sent = election.persist(repeat, pending()).await;
                     sent.map_err(|later| if is_passing(&later) { error } else { later })
                 }
                 sent => sent,
@@ -303,7 +311,7 @@ impl Candidacy {
             let witness = &witness;
             let send = |step| {
                 election
-                    .persist(move || election.transact(leave, self.id_of(step), witness), pending())
+                    .persist(move || election.retract(leave, self.id_of(step), witness), pending())
             };
             match send(Step::Settling).await? {
                 taken if !has_left(&taken) && taken.claimant == self.claimant => {

@@ -2,7 +2,7 @@
 //!
 //! Each candidate puts a key under the election's name and its own lease, and the oldest key leads. A
 //! lock is an election without values. Go's `concurrency` uses the same keys, so the two can be mixed.
-//! Every step is an ordinary request of the client, with its rights.
+//! Every step is an ordinary request of the client, with its rights, but for leaving the queue.
 
 mod candidacy;
 mod observer;
@@ -29,7 +29,7 @@ use crate::answer::Answer;
 use crate::connection::Connection;
 use crate::grpc::decode;
 use crate::metadata::{Metadata, Terms};
-use crate::rights::Need;
+use crate::rights::{Need, Permit};
 use crate::watch::{OUTAGE, Source};
 use crate::{audit, errors};
 
@@ -269,10 +269,32 @@ impl Election {
         id: Option<RequestId>,
         witness: &Witness,
     ) -> Result<Found, Status> {
-        let Connection { api, caller, quota, .. } = &*self.connection;
-        let (request, mut meter) =
-            (records::Request::Txn(txn.clone()), meters::Request::begin("txn"));
+        let Connection { api, caller, .. } = &*self.connection;
+        let request = records::Request::Txn(txn.clone());
         let permit = api.gate.check(caller, Need::Request(&request)).await?;
+        self.send(request, permit, id, witness).await
+    }
+
+    /// For a step that only takes back an earlier one. It needs no rights, since those may be gone.
+    async fn retract(
+        &self,
+        txn: &TxnRequest,
+        id: Option<RequestId>,
+        witness: &Witness,
+    ) -> Result<Found, Status> {
+        let permit = Permit { caller: &self.connection.caller, version: u64::MAX };
+        self.send(records::Request::Txn(txn.clone()), permit, id, witness).await
+    }
+
+    async fn send(
+        &self,
+        request: records::Request,
+        permit: Permit<'_>,
+        id: Option<RequestId>,
+        witness: &Witness,
+    ) -> Result<Found, Status> {
+        let Connection { api, caller, quota, .. } = &*self.connection;
+        let mut meter = meters::Request::begin("txn");
         let id = id.map(|it| it.answered_by(&request));
         let terms =
             Terms { deadline: None, ids: id.as_slice(), shard: self.metadata.shard, witness };

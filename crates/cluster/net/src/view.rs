@@ -34,12 +34,8 @@ pub(crate) struct SharedView {
 }
 
 /// What the node called `name` knew when it last ran. A damaged directory counts as none.
-pub fn load_view(file: &Cluster, name: &str) -> View {
-    read_view(file, name).unwrap_or_else(|_| View::new(file.clone()))
-}
-
 /// A node that went on after a failed read would forget its life and the revocations, and write over them.
-fn read_view(file: &Cluster, name: &str) -> Result<View> {
+pub fn load_view(file: &Cluster, name: &str) -> Result<View> {
     let (role, path) = (role_of(file, name), directory_path(file, name));
     let bytes = folders::if_present(fs::read(&path)).map_err(|error| Error::file(&path, error))?;
     let view = View::new(file.clone()).of_role(role).with_life(lives::noted(file, name)?);
@@ -62,7 +58,7 @@ pub fn decode_directory(file: &[u8]) -> Option<Directory> {
 impl SharedView {
     /// Watches from a thread that ends with the last clone and subscriber.
     pub fn follow(file: &Cluster, name: &str) -> crate::Result<Self> {
-        let (sender, receiver) = watch::channel(Arc::new(read_view(file, name)?));
+        let (sender, receiver) = watch::channel(Arc::new(load_view(file, name)?));
         let (publisher, own_name) = (sender.clone(), name.to_owned());
         std::thread::spawn(move || poll(&publisher, &own_name));
         Ok(Self { sender, receiver, taking_life: Arc::default(), name: name.into() })

@@ -88,7 +88,7 @@ fn open_watch(rig: &Rig, keeper: &str) -> (Child, impl Iterator<Item = String> +
 fn a_keeper_that_is_restored_alone_goes_by_the_new_rights_from_its_first_request() {
     let mut rig = start();
     let (old_file, node) = (rig.file.clone(), rig.node("keeper-b1").file.clone());
-    eventually(|| net::load_view(&node, "keeper-b1").directory().version() == Some(1));
+    eventually(|| net::load_view(&node, "keeper-b1").unwrap().directory().version() == Some(1));
     let backup = fs::read(node.data_dir("keeper-b1").join(net::DIRECTORY_FILE)).unwrap();
     give_wards_rights_to_lab(&mut rig);
     rig.lose(&["keeper-a1", "keeper-a2", "keeper-b1"]);

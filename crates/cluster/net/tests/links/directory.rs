@@ -127,7 +127,7 @@ async fn a_commit_that_has_one_replacement_has_the_last_word_on_the_others() {
             let text = give(text, "keeper-a2", &format!("generation = {a2}"));
             give(&text, "keeper-b1", &format!("generation = {b1}"))
         });
-        let view = net::load_view(&machine.cluster, "keeper-a1").merged(&known).unwrap();
+        let view = net::load_view(&machine.cluster, "keeper-a1").unwrap().merged(&known).unwrap();
         assert_eq!(view.check_peer_keeper("keeper-a2", a2).is_ok(), is_admitted, "{a2}, {b1}");
     }
 }

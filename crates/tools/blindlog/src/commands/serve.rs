@@ -61,7 +61,7 @@ pub fn run(args: Args) -> Result<()> {
         tracing::warn!("{}: {slip}", cluster.path().display());
     }
     net::pki::await_validity(&cluster, &node.name);
-    let view = net::load_view(&cluster, &node.name);
+    let view = net::load_view(&cluster, &node.name)?;
     super::upgrade::check_spoken(view.protocol())?;
     crate::stamp::claim(&cluster.data_dir(&node.name), &cluster, node.role, view.protocol())?;
     let threads = threads.min(std::thread::available_parallelism()?.get());

@@ -141,7 +141,7 @@ fn a_folder_of_the_other_role_is_refused_and_left_as_it_is() {
         }
     }
     let file = config::Cluster::load(site.path("cluster.toml")).unwrap();
-    assert!(net::load_view(&file, "keeper-a1").directory().is_empty());
+    assert!(net::load_view(&file, "keeper-a1").unwrap().directory().is_empty());
 }
 
 #[test]

@@ -264,7 +264,7 @@ fn a_lost_folder_is_made_again_after_a_renewal_and_the_loss_of_every_keeper() {
     eventually("every acceptor to store the revocation", || {
         acceptors.iter().all(|name| {
             let file = Cluster::load(site.path(&format!("machines/{name}/cluster.toml"))).unwrap();
-            net::load_view(&file, name).latest().version == 1
+            net::load_view(&file, name).unwrap().latest().version == 1
         })
     });
     for (_, node) in names.iter().zip(&mut nodes).filter(|(name, _)| keepers.contains(name)) {

@@ -15,7 +15,9 @@ fn a_cluster_with_a_site_key_runs_and_is_salvaged_with_that_key_alone() {
     let mut dev = site.dev("--site-key");
     site.etcdctl("put patient/7 penicillin").unwrap();
     let cluster = Cluster::load(site.path("cluster.toml")).unwrap();
-    eventually("its directory", || net::load_view(&cluster, "keeper-a1").committed().is_some());
+    eventually("its directory", || {
+        net::load_view(&cluster, "keeper-a1").unwrap().committed().is_some()
+    });
     dev.stop(Signal::TERM);
     let (config, key) = (site.config(), site.path("pki/site.key"));
     assert!(!config.contains(fs::read_to_string(&key).unwrap().trim()));

@@ -27,3 +27,7 @@ No node stopped, and records could be read after a failover.
 
 **Cost.** None in room: the budget is the same. A burst of deletes at the start of a pass is now slowed at once. The wait still grows with the log:
 at 250 million records a pass takes ten minutes, so a client that deletes 1 MiB at a time waits 75 s between two.
+
+## What is still open (K166)
+
+That wait is longer than a request may take. No fix was tried: a larger budget spends the room that the pass needs in order to end. `one_large_delete_does_not_hold_the_next_past_its_deadline`, in `store`, is expected to fail.

@@ -118,4 +118,16 @@ mod tests {
         }
         assert_eq!(spent_bytes, 9 << 20);
     }
+
+    /// K166. A pass over 250 million records takes 600 s, and a request times out after 5.
+    #[test]
+    #[should_panic(expected = "the next delete times out")]
+    fn one_large_delete_does_not_hold_the_next_past_its_deadline() {
+        let mut budget = PassBudget::new(1 << 30, 1);
+        let room = Room { is_critical: true, bytes: 1 << 28, ..Room::default() };
+        budget.begin_run(room, Some((Slot(1), 0.0)));
+        budget.spend(Writer::Clients, 1 << 20);
+        budget.begin_run(room, Some((Slot(1), 5.0 / 600.0)));
+        assert!(!budget.holds(Writer::Clients), "the next delete times out");
+    }
 }

@@ -556,3 +556,16 @@ fn clocks_that_all_jump_ahead_again_and_again_shut_nobody_out_once_they_are_righ
     let outcome = rig.send(put_made_at(rig.now));
     assert!(outcome.is_ok(), "a right clock's id was refused: {outcome:?}");
 }
+
+/// K143. Nothing keeps such a keeper from the lead.
+#[test]
+#[should_panic(expected = "a write with an id waits")]
+fn a_leader_that_has_just_started_keeps_no_write_with_an_id_waiting() {
+    let (mut rig, request) = (Rig::new(FOREVER), put("a", "1"));
+    for thousand in 0..20 {
+        rig.execute((0..1000).map(|id| with_id(thousand * 1000 + id, &request)).collect());
+        rig.commit();
+    }
+    rig.begin_term(FOREVER);
+    assert!(rig.execute(vec![with_id(20_000, &request)]).len() == 1, "a write with an id waits");
+}

@@ -279,6 +279,15 @@ fn the_lead_does_not_go_round_when_no_keeper_has_room_for_its_values() {
     assert!(story.is_served());
 }
 
+/// K144. It could fetch each value that is read from the acceptors.
+#[test]
+#[should_panic(expected = "nothing is served")]
+fn a_leader_with_no_room_for_its_values_serves_if_no_keeper_has_more() {
+    let mut story = with_new_keepers([CRAMPED_BYTES; 3], 100);
+    story.wait(20_000 * MS);
+    assert!(story.is_served(), "nothing is served");
+}
+
 /// The values come with the log that it recovers, and it cannot write them.
 #[test]
 fn a_leader_with_no_room_for_its_log_gives_way_for_good() {

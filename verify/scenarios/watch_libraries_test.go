@@ -24,6 +24,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"blindlog/verify/cluster"
@@ -44,6 +45,10 @@ func callAs(t *testing.T, agent string, identity *tls.Config, keeper *cluster.No
 	t.Cleanup(func() { connection.Close() })
 	ctx, cancel := context.WithTimeout(t.Context(), cluster.Patience)
 	t.Cleanup(cancel)
+	// These stand for etcd's client for Go, which is known by this field.
+	if agent == "go" || agent == "etcdctl" {
+		ctx = metadata.AppendToOutgoingContext(ctx, "client-api-version", "3.6")
+	}
 	call, err := pb.NewWatchClient(connection).Watch(ctx)
 	must(t, err)
 	return call

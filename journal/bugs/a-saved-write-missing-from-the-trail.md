@@ -20,4 +20,5 @@ A keeper that gets no reply records the call as `unknown` too. Both events have 
 **Tests.** `TestAWriteThatWasSavedJustBeforeACrashIsInTheTrail`, `TestASavedWriteThatWasGivenUpIsInTheTrailOnce`, and those of `records/witnesses.rs`. The campaign's checker now excuses no saved put.
 
 **Cost.** About 60 bytes and the key in each write's header, and two bytes in its page. Writes have pages of their own in each shard, so a light load fills the trail up to twice as fast.
+On a full disk each delete keeps its event, which pages shrink to some 20 bytes.
 If half a million other lines lie between the two events of a call, `audit` prints both. Changes of the cluster itself, such as `Configure`, are no commands of the record store, and still wait in memory.

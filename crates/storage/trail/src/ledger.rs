@@ -156,14 +156,23 @@ impl Ledger {
     /// `command` comes from [`Page::command`](crate::Page::command). Returns false if it does not.
     /// `load` is the run of the restore that brings it, or zero. An earlier run's pages then go.
     pub fn append(&self, command: &Bytes, load: u64, tx: &mut Transaction) -> Result<bool> {
+        if tx.low_on_space() {
+            return Err(Error::Refused(Lack::Space));
+        }
+        self.append_even_if_low(command, load, tx)
+    }
+
+    pub(crate) fn append_even_if_low(
+        &self,
+        command: &Bytes,
+        load: u64,
+        tx: &mut Transaction,
+    ) -> Result<bool> {
         let Ok(((_, label, filter), page @ [_, ..])) =
             postcard::take_from_bytes::<(u8, Label, &[u8])>(command)
         else {
             return Ok(false);
         };
-        if tx.low_on_space() {
-            return Err(Error::Refused(Lack::Space));
-        }
         let mut extent = Extent::of(tx.get_uncharged(EXTENT)?)?;
         // An earlier leader may have heard of the upgrade sooner than this one.
         if (self.is_upgraded)() || extent.chains.begun_at.is_some() {

@@ -96,10 +96,14 @@ impl Queue {
     }
 
     /// It changes nothing if another keeper has been quicker. Returns false if it is malformed.
+    /// It is taken while the disks are low, or the events of deletes could outweigh what those free.
     pub fn fold(command: &Bytes, ledger: &Ledger, tx: &mut Transaction) -> Result<bool> {
         let Ok(Fold { rows, pages }) = postcard::from_bytes(&command[1..]) else {
             return Ok(false);
         };
+        if tx.is_held() {
+            return Err(store::Error::Refused(store::Lack::Space));
+        }
         let queue = Self::in_row(tx.get_uncharged(QUEUE)?)?;
         if rows.start != queue.first || rows.is_empty() || rows.end > queue.end {
             return Ok(true);
@@ -107,7 +111,7 @@ impl Queue {
         Self { first: rows.end, ..queue }.save(tx);
         rows.for_each(|number| tx.delete(&row_key(FOLD, number)));
         for page in pages {
-            if !ledger.append(&command.slice_ref(page), 0, tx)? {
+            if !ledger.append_even_if_low(&command.slice_ref(page), 0, tx)? {
                 return Ok(false);
             }
         }

@@ -22,7 +22,7 @@ pub const DISCARDED: &str = "Discarded";
 /// One search ends once it has got past any of these.
 const FOUND_BYTES: usize = 1 << 20;
 const READ_BYTES: usize = 64 << 20;
-const PAGES_MAX: u64 = 1 << 16;
+const PAGES_MAX: usize = 1 << 16;
 /// More than the event of the largest transaction.
 const SHEET_BYTES_MAX: usize = 64 << 20;
 
@@ -116,9 +116,10 @@ impl Search {
         let (accounts, links) = Default::default();
         let mut walk =
             Walk { view, query, extent, accounts, links, found, found_bytes: 0, read_bytes: 0 };
-        let end = self.pages.end.clamp(next, extent.end.min(next + PAGES_MAX));
+        let end = self.pages.end.clamp(next, extent.end);
         let mut rows = rows(next..end);
         while walk.found.next < end
+            && walk.links.len() < PAGES_MAX
             && walk.found_bytes < FOUND_BYTES
             && walk.read_bytes < READ_BYTES
         {

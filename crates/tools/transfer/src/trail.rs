@@ -19,6 +19,8 @@ const STRETCHES_AT_ONCE: u64 = 6;
 const STRETCH_PAGES_MAX: u64 = 4096;
 /// Up to 250 MB, and some 20 under a heavy load.
 const COPIED_STRETCH_PAGES: u64 = 256;
+/// Beyond so many, stretches grow longer. Most numbers of an old trail are those of discarded pages.
+const STRETCHES_MAX: u64 = 1 << 14;
 
 /// Keepers store their events every few seconds. This has each store them now.
 pub async fn flush_trail(cluster: &Cluster, say: fn(String)) {
@@ -42,8 +44,9 @@ impl Source {
             let opening = source.search_pages(&Query::to(Purpose::Copy), pages.clone()).await?;
             let (first, end) = (opening.resume_at(), pages.end.min(opening.kept.end));
             yield opening.copies;
-            let stretch = |start: u64| source.clone().copy_pages(start..end.min(start + COPIED_STRETCH_PAGES));
-            let starts = stream::iter((first..end).step_by(COPIED_STRETCH_PAGES as usize));
+            let length = COPIED_STRETCH_PAGES.max(end.saturating_sub(first) / STRETCHES_MAX);
+            let stretch = |start: u64| source.clone().copy_pages(start..end.min(start + length));
+            let starts = stream::iter((first..end).step_by(length as usize));
             for await copies in starts.map(stretch).buffered(STRETCHES_AT_ONCE as usize) {
                 yield copies?;
             }
@@ -67,6 +70,7 @@ impl Source {
             let (first, end) = (opening.next, opening.kept.end);
             yield opening;
             let length = (end - first).div_ceil(STRETCHES_AT_ONCE).clamp(1, STRETCH_PAGES_MAX);
+            let length = length.max((end - first) / STRETCHES_MAX);
             let begin = async |start: u64| {
                 let end = end.min(start + length);
                 anyhow::Ok((self.search_pages(query, start..end).await?, end))

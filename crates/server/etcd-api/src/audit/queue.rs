@@ -1,7 +1,5 @@
 //! Makes pages of the events that saved writes have left in a shard's [`Queue`].
 
-use std::time::Duration;
-
 use keeper::State;
 use keeper_server::{Command, Host};
 use paxos::ShardId;
@@ -14,7 +12,8 @@ use crate::readers::off_thread;
 
 /// So many rows are folded before their time.
 const EARLY_ROWS: u64 = 2048;
-const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// While the disks are low only deletes add rows. A page of a few would be larger than they are.
+const LOW_ON_SPACE_ROWS: u64 = 256;
 
 /// Whenever this keeper leads `shard`.
 pub async fn fold_in_time(host: Host, shard: ShardId) {
@@ -22,8 +21,11 @@ pub async fn fold_in_time(host: Host, shard: ShardId) {
     loop {
         match as_leader(&host, shard).await {
             Some((store, queue)) if queue.first < queue.end => {
-                let is_due =
-                    empty_at.elapsed() >= GATHERING_TIME || queue.end - queue.first >= EARLY_ROWS;
+                let rows = queue.end - queue.first;
+                let is_due = match host.shards().get(&shard).is_some_and(is_writable) {
+                    true => empty_at.elapsed() >= GATHERING_TIME || rows >= EARLY_ROWS,
+                    false => rows >= LOW_ON_SPACE_ROWS,
+                };
                 if is_due
                     && let began = Instant::now()
                     && fold(&host, shard, store, queue.end).await
@@ -42,7 +44,7 @@ pub async fn fold_in_time(host: Host, shard: ShardId) {
 /// far behind to tell. A leader never is.
 pub async fn fold_all(host: &Host, shard: ShardId) {
     while !try_to_fold_all(host, shard).await {
-        sleep(RETRY_PAUSE).await;
+        sleep(POLL_INTERVAL).await;
     }
 }
 
@@ -73,7 +75,7 @@ async fn fold(host: &Host, shard: ShardId, mut store: Reader, end: u64) -> bool 
             queue.map(|it| it.fold_command(&view, rand::random)).transpose()
         };
         let body = match off_thread(compose).await {
-            Ok(Some(body)) if host.shards().get(&shard).is_some_and(is_writable) => body,
+            Ok(Some(body)) => body,
             outcome => return matches!(outcome, Ok(None)),
         };
         let command = Command::new(ClientId::default(), u64::MAX, |to| to.extend(body));

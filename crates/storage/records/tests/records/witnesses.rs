@@ -79,6 +79,17 @@ fn a_write_is_recorded_once_by_its_own_slot_and_a_call_that_changes_nothing_by_i
 }
 
 #[test]
+fn the_events_of_deletes_are_made_into_pages_on_a_full_disk() {
+    let mut rig = Rig::new(FOREVER);
+    rig.execute(vec![put("a", 0).encode()]);
+    rig.low_on_space = true;
+    let delete = DeleteRangeRequest { key: bytes("a"), ..Default::default() };
+    assert_eq!(send(&mut rig, vec![("a", Request::DeleteRange(delete))]), 0);
+    let fold = fold_command(&rig);
+    assert_eq!(trail_after(&mut rig, vec![fold]), [("a".into(), 3)]);
+}
+
+#[test]
 fn the_keys_of_a_revoke_are_recorded_by_the_slot_that_deletes_them() {
     let mut rig = Rig::new(FOREVER);
     let command = |call: LeaseCall| {

@@ -92,16 +92,28 @@ func open(t testing.TB, client *v3.Client, key string, options ...v3.OpOption) v
 	return chunks
 }
 
+// sameAsRange requires all but `raft_term` to agree at once. That changes with an election, and is 0 while
+// the keeper hears no leader. So if it differs the same two calls are made again, until it agrees too.
 func sameAsRange(t *testing.T, client *v3.Client, key string, options ...v3.OpOption) {
 	t.Helper()
-	want, wantErr := client.Get(t.Context(), key, options...)
-	got, err := whole(t, open(t, client, key, options...))
-	if fmt.Sprint(err) != fmt.Sprint(wantErr) {
-		t.Fatalf("from %q the stream gave %v, and Range %v", key, err, wantErr)
-	}
-	if err == nil && !proto.Equal(got, (*pb.RangeResponse)(want)) {
-		t.Fatalf("from %q the stream gave %d of %d records under %v, and Range %d of %d under %v",
-			key, len(got.Kvs), got.Count, got.Header, len(want.Kvs), want.Count, want.Header)
+	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+		want, wantErr := client.Get(t.Context(), key, options...)
+		got, err := whole(t, open(t, client, key, options...))
+		if fmt.Sprint(err) != fmt.Sprint(wantErr) {
+			t.Fatalf("from %q the stream gave %v, and Range %v", key, err, wantErr)
+		} else if err != nil {
+			return
+		}
+		term := want.Header.RaftTerm
+		want.Header.RaftTerm = got.Header.GetRaftTerm()
+		if !proto.Equal(got, (*pb.RangeResponse)(want)) {
+			t.Fatalf("from %q the stream gave %d of %d records under %v, and Range %d of %d under %v",
+				key, len(got.Kvs), got.Count, got.Header, len(want.Kvs), want.Count, want.Header)
+		} else if term == got.Header.RaftTerm {
+			return
+		} else if time.Since(began) > cluster.Patience {
+			t.Fatalf("from %q the stream keeps giving the term %d, and Range %d", key, got.Header.RaftTerm, term)
+		}
 	}
 }
 
@@ -164,6 +176,7 @@ func TestAStreamThatIsReadSlowly(t *testing.T) {
 		must(t, err)
 		rest, err := whole(t, chunks)
 		must(t, err)
+		before.Header.RaftTerm = rest.Header.GetRaftTerm() // it may change meanwhile; sameAsRange judges it
 		if !proto.Equal(rest, &pb.RangeResponse{Header: before.Header, Kvs: before.Kvs[seen:], Count: records}) {
 			t.Fatal("the stream is not of one revision")
 		}

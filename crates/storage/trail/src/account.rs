@@ -93,6 +93,11 @@ impl Account {
         view.scan(&[ACCOUNT], Some(&[ACCOUNT + 1])).map(|found| found.and_then(account)).collect()
     }
 
+    /// That are whole.
+    pub fn pages(&self) -> u64 {
+        self.end - self.first
+    }
+
     /// The number of its oldest page, whole or not.
     pub fn oldest(&self) -> Option<u64> {
         self.emptied.or((self.first < self.end).then_some(self.oldest_whole))

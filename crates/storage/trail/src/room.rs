@@ -6,6 +6,9 @@ use store::{Result, Transaction};
 use crate::account::{Account, Accounts, Owner};
 use crate::ledger::{APPEND, Extent, FILTER, malformed, row_key};
 
+/// The seal that a check is given, and the one that it makes.
+const SEALS_MIN: u64 = 2;
+
 /// The trail while pages are being removed. The caller saves the extent.
 pub struct Shrinking<'a> {
     pub tx: &'a mut Transaction,
@@ -19,22 +22,19 @@ impl<'a> Shrinking<'a> {
         Self { tx, extent, accounts: None }
     }
 
-    /// The largest account loses a page. If that is about as large as the account of the oldest page
-    /// of all, which is `first`'s, or more belongs to no client, then the oldest goes.
+    /// The largest account loses a page. The oldest page of all goes instead, which is `first`'s, if
+    /// its account is about as large. Pages without an owner count as one account.
     pub fn make_room(&mut self, first: Option<Owner>) -> Result<()> {
         let (extent, accounts) = (self.extent, self.accounts()?);
-        let clients = || accounts.iter().filter(|it| *it.0 != Owner::Seals);
-        let unowned = extent.bytes.saturating_sub(clients().map(|it| it.1.bytes).sum());
-        let alike = match clients().find(|it| Some(it.0) == first.as_ref()) {
-            Some((_, own)) if own.emptied.is_some() => u64::MAX,
-            Some((_, own)) => own.bytes + own.bytes / 4,
-            None => 0,
+        let alike = match first.as_ref().and_then(|it| accounts.get(it)) {
+            Some(own) if own.emptied.is_some() => u64::MAX,
+            Some(own) => own.bytes + own.bytes / 4,
+            None => extent.bytes.saturating_sub(accounts.values().map(|it| it.bytes).sum()),
         };
-        match clients().max_by_key(|it| it.1.bytes).filter(|it| it.1.bytes > unowned.max(alike)) {
-            Some((largest, _)) => {
-                let largest = largest.clone();
-                self.take_oldest_of(&largest, true)
-            }
+        let may_lose = |it: &(&Owner, &Account)| *it.0 != Owner::Seals || it.1.pages() > SEALS_MIN;
+        let largest = accounts.iter().filter(may_lose).max_by_key(|it| it.1.bytes);
+        match largest.filter(|it| it.1.bytes > alike).map(|it| it.0.clone()) {
+            Some(largest) => self.take_oldest_of(&largest, true),
             None => self.drop_first(first),
         }
     }

@@ -137,10 +137,10 @@ impl Search {
                 let lost = Label { times_ms: 0..=time_ms, page: Digest::default(), filter: None };
                 walk.found.copies.retain(|it| it.number < walk.found.next);
                 walk.copy(&lost, &[], b"has another digest");
-                return Ok(Found { is_broken: true, ..walk.found });
+                return Ok(Found { is_broken: true, link: None, ..walk.found });
             };
             walk.links.insert(number, link);
-            (walk.found.next, walk.found.link) = (number + 1, Some(link));
+            walk.found.next = number + 1;
         }
         Ok(walk.found)
     }
@@ -190,7 +190,9 @@ impl<V: View> Walk<'_, V> {
             return Ok(false);
         };
         for (owner, (number, link)) in sealed {
-            if !self.has_link(number, link)? && self.account(&owner)?.emptied <= Some(number) {
+            let is_discarded =
+                number >= self.extent.unowned_end() && self.account(&owner)?.emptied > Some(number);
+            if !is_discarded && !self.has_link(number, link)? {
                 return Ok(false);
             }
         }
@@ -216,8 +218,11 @@ impl<V: View> Walk<'_, V> {
         if last.is_none_or(|last| last.0 <= number && (last.0, Some(last.1)) != (number, link)) {
             return Ok(None);
         }
+        // A seal that has lost its list vouches for nothing.
+        self.found.link = link.filter(|_| emptied != Some(number));
         match &owner {
             Some(owner) if self.extent.is_stray(owner) => return Ok(link),
+            Some(Owner::Seals) if emptied == Some(number) => return Ok(link),
             Some(owner) if emptied == Some(number) => {
                 self.note_discarded(owner.name(), &label);
                 return Ok(link);
@@ -243,7 +248,9 @@ impl<V: View> Walk<'_, V> {
         }
         let Some(page) = self.body(Some(row), label.page)? else { return Ok(None) };
         self.copy(&label, &filter, &page);
-        Ok(if query.purpose == Purpose::Events { self.sift(&page).and(link) } else { link })
+        let is_shown =
+            query.purpose == Purpose::Events || query.purpose == Purpose::Verify && is_mark(&page);
+        Ok(if is_shown { self.sift(&page).and(link) } else { link })
     }
 
     /// Those calls may have had any key, user or earlier time.
@@ -255,16 +262,14 @@ impl<V: View> Walk<'_, V> {
             ending: Ending { time_ms: *last.times_ms.end(), ..Ending::default() },
         });
         let id = u128::from_le_bytes(*last.page.first_chunk().expect("it has 32 bytes"));
-        let (label, filter, page) = Page::compose("", id, &[(&who, &event)]);
-        self.copy(&label, &filter, &page);
-        let is_wanted =
-            client.is_empty() || self.query.client.as_ref().is_none_or(|it| it == client);
-        if is_wanted && self.query.purpose != Purpose::Copy {
-            self.found.pages.push(Page {
-                keeper: String::new(),
-                id,
-                sheets: vec![(who, event.into())],
-            });
+        let (label, _, page) = Page::compose("", id, &[(&who, &event)]);
+        match self.query.purpose {
+            // So that no search of a restored trail passes over it.
+            Purpose::Copy => {
+                let times_ms = 0..=*label.times_ms.end();
+                self.copy(&Label { times_ms, filter: None, ..label }, &[], &page)
+            }
+            _ => self.sift(&page).expect("it was just composed"),
         }
     }
 
@@ -284,15 +289,18 @@ impl<V: View> Walk<'_, V> {
     }
 
     fn sift(&mut self, page: &[u8]) -> Option<()> {
+        let is_mark = is_mark(page);
         let (query, mut page) = (self.query, postcard::from_bytes::<Page>(page).ok()?);
         for (who, deflated) in std::mem::take(&mut page.sheets) {
-            if query.client.as_ref().is_some_and(|it| *it != who.client) {
+            let may_be_anyones = is_mark && who.client.is_empty();
+            if !may_be_anyones && query.client.as_ref().is_some_and(|it| *it != who.client) {
                 continue;
             }
             let mut matching = Vec::new();
             for event in Event::all(&decompress_to_vec_with_limit(&deflated, SHEET_BYTES_MAX).ok()?)
             {
-                if let Some(event) = query.narrow(event.ok()?) {
+                let event = event.ok()?;
+                if let Some(event) = if is_mark { Some(event) } else { query.narrow(event) } {
                     matching = postcard::to_extend(&event, matching).ok()?;
                 }
             }
@@ -321,6 +329,11 @@ impl Query {
             && self.covers(event.ending.time_ms, event.ending.time_ms);
         is_wanted.then_some(event)
     }
+}
+
+/// Whether an encoded page is a [`DISCARDED`] event. Only those name no keeper.
+fn is_mark(page: &[u8]) -> bool {
+    postcard::from_bytes(page) == Ok("")
 }
 
 fn number_in(key: &[u8]) -> Result<u64> {

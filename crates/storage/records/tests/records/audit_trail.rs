@@ -108,6 +108,10 @@ fn left_after(flood: impl Iterator<Item = Bytes>) -> BTreeSet<(String, String)> 
     restored.execute(copies.into_iter().map(|it| it.command).collect());
     restored.commit();
     let [left, copied] = [view, restored.reader.snapshot()].map(|view| {
+        // TK2
+        let nothing = Query { user: Some("nobody".into()), until_ms: Some(1), ..Query::default() };
+        assert_eq!(search(&view, nothing).pages.len(), verify(&view).pages.len());
+        assert!(!verify(&view).pages.is_empty());
         let found = search(&view, Query { prefix: "patient/7/".into(), ..Query::default() });
         let sheets = found.pages.iter().flat_map(|it| &it.sheets);
         BTreeSet::from_iter(sheets.flat_map(|(who, events)| {
@@ -141,6 +145,27 @@ fn a_huge_flood_pushes_out_no_other_client() {
     let flood = page_of("kiosk", 1000..1500);
     let left = left_after(std::iter::repeat_n(flood, 3000));
     assert!(["ward", "lab", "kiosk"].iter().all(|&it| left.contains(&(it.into(), String::new()))));
+}
+
+/// TK1. Each check seals every chain, which soon outweighs any one client.
+#[test]
+fn repeated_checks_push_out_no_client() {
+    let mut rig = Rig::new(FOREVER);
+    let retention = Retention { age: Duration::MAX, bytes: 50_000, grows: false };
+    rig.lead_with(Records::new(FOREVER).with_trail(Ledger::following(move || retention)));
+    rig.since_last_run = Some(Duration::from_secs(1));
+    rig.execute((0..20).map(|it| page(it..it + 1)).collect());
+    let mut seals = Vec::new();
+    for _ in 0..100 {
+        rig.execute(vec![page_of("monitor", 99..100)]);
+        seals.push(seal(&mut rig));
+        rig.settle();
+    }
+    let view = rig.reader.snapshot();
+    let quiet = Query { client: Some("ward-0".into()), ..Query::default() };
+    assert!(search(&view, quiet).pages.len() == 1 && !verify(&view).is_broken);
+    let are_kept = Vec::from_iter(seals.iter().map(|&it| link_at(&view, it).is_some()));
+    assert!(are_kept.is_sorted() && !are_kept[0] && are_kept[98]);
 }
 
 #[test]

@@ -51,6 +51,11 @@ pub async fn verify(shards: &[Source], earlier: Option<Seal>) -> Result<()> {
         if found.kept.start >= pages {
             flaws
                 .push(format!("shard {shard} no longer keeps any of the trail that has that seal"));
+        } else if found.link.is_none() && !found.is_broken {
+            flaws.push(format!(
+                "shard {shard} lacks the page of that seal: it has been tampered with, or was full \
+                 and has discarded its older seals"
+            ));
         } else if (found.next, found.link) != (pages, Some(link)) {
             flaws.push(format!("the trail of shard {shard} is not the one that has that seal"));
         }

@@ -23,3 +23,8 @@ and in one of the two logs it must be refused. So it is refused in both. That le
 **What helps.** In Go, read first and watch from the revision after. Every client must in any case load again when it is told that its revision is compacted.
 
 **Test.** `TestAWatchFromNowIsResumedAtACompactedDelete`, which is expected to fail.
+
+## Two more ways, from reading Go's client
+
+- It goes on after the last event of any response, `created` too, and hands `created` on only if asked. So a made-up event at R in there would have it resume at R + 1. But a program with `WithCreatedNotify` would see that event, and jetcd is not helped.
+- A Compact could add an empty revision, so that no watch is created at one whose delete is gone. That does not help a watch made before the Compact, and revisions would no longer be etcd's.

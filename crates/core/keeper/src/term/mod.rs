@@ -482,9 +482,9 @@ impl Term {
             self.leader.hear_of_commit(end + 1);
         }
         // Values then come from three acceptors each and not from all, and only those that live. But
-        // their keys take a pass over the index, so a keeper that is whole and has one goes without.
-        let is_behind = self.leader.committed_before() > end;
-        if is_behind && (end == Slot(0) || !cx.log.reader().is_whole()) {
+        // their keys take a pass over the index, which a whole keeper is spared if it missed little.
+        let is_far_behind = end == Slot(0) || rebuilder.bytes() > cx.settings.tuning.window_bytes;
+        if is_far_behind || !cx.log.reader().is_whole() {
             self.leader.fetch_values_later();
         }
         let since = stuck.take().map_or(cx.now, |(_, since)| since);

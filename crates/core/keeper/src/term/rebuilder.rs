@@ -17,11 +17,17 @@ const JOBS_MAX: usize = 4;
 pub(super) struct Rebuilder {
     /// One for each job, in slot order. None while it runs.
     parts: Vec<Option<Run>>,
+    bytes: usize,
 }
 
 impl Rebuilder {
     pub fn is_busy(&self) -> bool {
         !self.parts.is_empty()
+    }
+
+    /// Of all the entries that it has rebuilt.
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
     /// `slots` holds the shares of consecutive slots.
@@ -58,6 +64,7 @@ impl Rebuilder {
                 whole.failed = failed;
             }
         }
+        self.bytes += whole.slots.iter().map(|it| it.entry.weight()).sum::<usize>();
         Some(whole)
     }
 }

@@ -319,6 +319,11 @@ impl Leader {
     /// Asks everyone, so that the fastest threshold sets the pace and a bad share has a spare.
     fn fetch(&mut self, now: Duration) {
         let is_bare = matches!(&self.phase, Phase::Recovering(it) if it.fetches_values_later);
+        // Nothing is known to be committed yet, so the shares would come whole. The answers that
+        // settle the life would queue behind them, and could outlast their sessions.
+        if is_bare && !self.knows_life() {
+            return;
+        }
         let bare_end = if is_bare { self.committed_before() } else { Slot(0) };
         let holders = &mut self.peers[..self.quorums.acceptors()];
         for link in holders.iter_mut().filter_map(|peer| peer.link.as_mut()) {

@@ -70,6 +70,35 @@ fn a_log_of_a_few_large_slots_is_served_before_its_values_are_back() {
     story.require_service_before_the_refill(30);
 }
 
+/// CO2. The shares of one large slot can fill the link for longer than a session lasts.
+#[test]
+fn no_committed_slot_comes_whole_to_an_empty_keeper() {
+    let mut story = with_large_values(Tuning::default(), 3);
+    let latest = story.world.cx.oracle.votes.latest_term();
+    story.replace_keepers_by_one_on_a_thin_link();
+    while story.world.cx.oracle.votes.latest_term() == latest {
+        story.wait(Duration::from_nanos(1));
+    }
+    let carried = story.world.cx.network.downlinks[&Node::Keeper(KEEPERS[0])].carried_bytes;
+    assert!(carried < LARGE_BYTES / 3, "recovery took {carried} bytes");
+}
+
+/// CO2.
+#[test]
+fn a_whole_keeper_that_is_far_behind_serves_before_the_values_that_it_missed_are_back() {
+    let tuning = Tuning { window_bytes: 2 * LARGE_BYTES, ..Tuning::default() };
+    let mut story = with_large_values(tuning, 1);
+    let [absent, others @ ..] = KEEPERS.map(Node::Keeper);
+    story.crash_for_good(&[absent]);
+    story.require_service("losing a keeper");
+    (0..60).for_each(|key| story.require_write(Operation::Put { key, bytes: LARGE_BYTES }));
+    story.wait(1000 * MS);
+    story.world.condemned.clear();
+    story.crash_for_good(&others);
+    story.start_on_a_thin_link(absent);
+    story.require_service_before_the_refill(60);
+}
+
 /// By answering no later round, they make each request seem to be still on its way to them.
 #[test]
 fn liars_that_never_admit_to_a_request_hold_up_no_value_for_good() {
@@ -173,9 +202,13 @@ impl Story {
         self.world.kill(fresh);
         self.world.keepers[0].wipe();
         self.world.cx.oracle.votes.keeper_forgot();
+        self.start_on_a_thin_link(fresh);
+    }
+
+    fn start_on_a_thin_link(&mut self, keeper: Node) {
         let link = Uplink { per_byte: Duration::from_nanos(300), ..Uplink::default() };
-        self.world.cx.network.downlinks.insert(fresh, link);
-        self.world.start(fresh);
+        self.world.cx.network.downlinks.insert(keeper, link);
+        self.world.start(keeper);
     }
 
     /// That keeper must save a put before its link has carried two thirds of the `count` large values.

@@ -131,12 +131,6 @@ impl Membership {
         zone(one).is_some() && zone(one) == zone(other)
     }
 
-    /// How many share numbers would be out of reach if this keeper's zone were lost.
-    pub fn numbers_beside(&self, keeper: KeeperId) -> usize {
-        let zone = self.keeper(keeper).map(|it| &it.zone).filter(|zone| !zone.is_empty());
-        self.numbers_among(self.positions().filter(|it| Some(&it.1.zone) == zone).map(|it| it.0))
-    }
-
     /// How many votes these positions make. A learner has none. In the joint step a share number
     /// that is changing hands counts only if both its holders are among them.
     pub fn votes(&self, positions: impl IntoIterator<Item = AcceptorId>) -> usize {

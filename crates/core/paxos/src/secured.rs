@@ -3,7 +3,8 @@
 //! The shares of a slot that reached two acceptors neither rebuild it nor rule it out while a third
 //! is down: with two denials doubted, it may have had five votes. There are two cures. A *firmly*
 //! secured slot can be had from elsewhere. One that is only *locally* secured commits on six votes,
-//! so the same count rules it out. See `journal/six-votes.md`.
+//! so the same count rules it out, unless a fourth is down too. So only leaders of release 0.2.0 secure
+//! new slots locally. See `journal/six-votes.md` and `journal/bugs/a-site-and-one-more-acceptor.md`.
 
 use serde::{Deserialize, Serialize};
 

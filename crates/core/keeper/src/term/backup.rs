@@ -10,9 +10,9 @@
 //! reference, so the leader still sends each entry once. See [`crate::copies`] for its side.
 //!
 //! A copy in memory is lost by a restart, and one in the leader's own zone with that zone. So a slot
-//! is [`Secured`] here only once it is on the leader's disk and a standby's, and firmly so only if that
-//! is in another zone. Otherwise it needs one vote more, or a second round trip. That is all that rests
-//! on which standby is chosen, on the [`Hedge`], and on how long either is waited for.
+//! is [`Secured`] here only once it is on the leader's disk and that of a standby in another zone.
+//! Otherwise it needs a second round trip. That is all that rests on which standby is chosen, on the
+//! [`Hedge`], and on how long either is waited for.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -39,7 +39,7 @@ pub(super) struct Backups {
     held: Slot,
     carried_to: Duration,
     released: Slot,
-    secured: Secured,
+    secured: Slot,
     /// Since when the shares of the next slot have waited only for it to be secured.
     unsecured_since: Option<Duration>,
     /// When shares last left, or waited for no disk.
@@ -112,7 +112,7 @@ impl Backups {
             held: Slot::default(),
             carried_to: cx.now,
             released: Slot::default(),
-            secured: Secured::default(),
+            secured: Slot::default(),
             unsecured_since: None,
             unblocked_at: cx.now,
             own_link: OwnLink::default(),
@@ -145,7 +145,7 @@ impl Backups {
 
     /// As far as keepers' copies go.
     pub fn secured(&self) -> Secured {
-        self.secured
+        Secured::firmly(self.secured)
     }
 
     /// How far each standby's log is ours. It needs no feed below there.
@@ -267,35 +267,26 @@ impl Backups {
         self.hedge.observe(backup_lags, rival, timing, now);
     }
 
-    /// A neighbour's copy is firm if no standby is elsewhere. Otherwise it may be lost with ours, and
-    /// one vote more makes up for only one acceptor that is lost with them.
-    fn secured_by_copies(&self, membership: &Membership, cx: &Context) -> Secured {
+    /// A neighbour's copy may be lost with ours, so it counts only if no standby is elsewhere.
+    fn secured_by_copies(&self, membership: &Membership, cx: &Context) -> Slot {
         let is_member = |it: &&Standby| membership.places().any(|(id, _)| id == it.id);
         let members = || self.standbys.iter().filter(is_member);
         let has_remote = members().any(|it| !it.is_neighbour);
         let outliving = members().filter(|it| !(it.is_neighbour && has_remote));
-        let firm_end = outliving.map(|it| it.synced).max();
-        let is_one_vote_enough = membership.numbers_beside(cx.settings.id) <= 1;
-        let end = members().map(|it| it.synced).max().filter(|_| is_one_vote_enough).max(firm_end);
-        let [end, firm_end] = [end, firm_end].map(|it| it.unwrap_or_default().min(cx.log.synced()));
-        Secured { end, firm_end }
+        outliving.map(|it| it.synced).max().unwrap_or_default().min(cx.log.synced())
     }
 
     /// Shares that can bring the word that their slot is secured spare each acceptor a write. So
     /// those below `ready` wait for the second disk: 10 ms by default, and only while it keeps up.
-    /// A slot that is locally secured waits half as long to be firmly so, which spares it a vote.
     fn release(&mut self, ready: Slot, cx: &mut Context) {
-        let (Secured { end, firm_end }, heartbeat) = (self.secured, cx.settings.timing().heartbeat);
-        let is_firm_coming = (self.released..end).contains(&firm_end)
-            && self.standbys.iter().any(|it| !it.is_neighbour && it.next > firm_end)
-            && !self.has_waited(firm_end, heartbeat / 10, cx);
-        let secured = ready.min(if is_firm_coming { firm_end } else { end });
+        let secured = ready.min(self.secured);
         if self.released < secured {
             (self.released, self.unsecured_since) = (secured, None);
         }
         if self.released < ready {
             let since = *self.unsecured_since.get_or_insert(cx.now);
-            if end < self.released || cx.out.is_due(since + heartbeat / 5, cx.now) {
+            let due_at = since + cx.settings.timing().heartbeat / 5;
+            if self.secured < self.released || cx.out.is_due(due_at, cx.now) {
                 (self.released, self.unsecured_since) = (ready, None);
             }
         }
@@ -361,7 +352,7 @@ impl Backups {
 
 /// For how long to pass over a backup that has turned slow after serving for `served`. Each try of
 /// another costs a window of entries. But while the only standby in another zone is passed over,
-/// every write needs one vote more.
+/// every write needs a second round trip.
 fn avoidance(served: Duration, is_only_remote: bool, cx: &Context) -> Duration {
     let stall = cx.settings.timing().stall;
     match (is_only_remote, served > stall) {

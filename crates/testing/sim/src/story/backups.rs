@@ -315,9 +315,8 @@ fn the_leaders_site_is_lost_while_its_neighbour_is_the_backup() {
     story.require_service("losing the leader's site");
 }
 
-/// K136. Two acceptors hold a slot that was secured locally and never acknowledged.
+/// K136. Two acceptors hold a slot that only the site's keepers had, and that was never acknowledged.
 #[test]
-#[should_panic(expected = "waited in vain for service after losing a site and one more acceptor")]
 fn the_leaders_site_and_one_more_acceptor_are_lost_while_its_neighbour_is_the_backup() {
     let site = [0, 1].map(KeeperId);
     let mut story = serving_with_a_site_of(&site);
@@ -331,7 +330,6 @@ fn the_leaders_site_and_one_more_acceptor_are_lost_while_its_neighbour_is_the_ba
     story.require_service("losing a site and one more acceptor");
 }
 
-/// One vote more would not make up for them.
 #[test]
 fn a_site_with_two_acceptors_is_lost_while_the_leaders_neighbour_is_the_backup() {
     let [first, second, remote] = [0, 1, 2].map(|id| Node::Keeper(KeeperId(id)));

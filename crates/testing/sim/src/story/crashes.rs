@@ -35,17 +35,19 @@ impl Story {
 
         let mut site = world.seated();
         site.retain(|node| world.cx.scenario.site.contains(node));
+        let (inside, outside): (Vec<Node>, Vec<Node>) =
+            acceptors.iter().partition(|it| site.contains(it));
         let may_lose_site = site.contains(&leader)
             && dishonest == 0
             && standbys.iter().any(|node| !site.contains(node))
-            && site.iter().filter(|it| acceptors.contains(it)).count()
-                <= quorums.crashes_tolerated();
+            && inside.len() <= quorums.crashes_tolerated();
 
         world.is_operator_away = true;
         match world.cx.dice.random_range(0..if may_lose_site { 6 } else { 4 }) {
             4.. => {
-                tracing::info!(?site, "story: the leader's site is lost");
-                self.crash_for_good(&site);
+                let others = &outside[..quorums.crashes_tolerated() - inside.len()];
+                tracing::info!(?site, ?others, "story: the leader's site is lost");
+                self.crash_for_good(&[&site, others].concat());
             }
             0 => {
                 tracing::info!(?down, "story: all lose power, and some acceptors stay down");

@@ -1,4 +1,4 @@
-//! No one machine sets the latency of writes. See `journal/six-votes.md`.
+//! What one failing machine adds to the latency of writes.
 
 use std::time::Duration;
 
@@ -12,8 +12,10 @@ use crate::network::Uplink;
 
 const REMOTE: KeeperId = KeeperId(2);
 const ROUND_TRIPS_MS: [u32; 7] = [0, 2, 10, 10, 20, 20, 35];
-/// One round to the sixth acceptor, and the longest that a batch gathers, with 5 ms for all work.
+/// One round to the fifth acceptor, and the longest that a batch gathers, with 5 ms for all work.
 const ONE_ROUND: Duration = Duration::from_millis(28);
+/// The same with a second round of 20 ms, and 10 more while that of earlier slots is under way.
+const TWO_ROUNDS: Duration = Duration::from_millis(58);
 /// What a write loses that finds the backup lagging, before the other standby is sent its entry.
 const HEDGING: Duration = Duration::from_millis(10);
 
@@ -31,13 +33,13 @@ const STARVE: Fault = |story, node| {
 };
 
 #[test]
-fn whatever_befalls_the_other_sites_standby_a_write_takes_one_round() {
+fn whatever_befalls_the_other_sites_standby_a_write_takes_two_rounds() {
     for (number, fault) in [DIE, FREEZE, SLOW_DISK, STARVE].into_iter().enumerate() {
         let mut story = larkspur();
         let mut longest = |writes| story.longest_write(writes, fault, Node::Keeper(REMOTE));
         let (at_first, later) = (longest(20), longest(600));
-        assert!(at_first < ONE_ROUND + HEDGING, "fault {number}: {at_first:?} at first");
-        assert!(later < ONE_ROUND + HEDGING, "fault {number}: {later:?} later");
+        assert!(at_first < TWO_ROUNDS + HEDGING, "fault {number}: {at_first:?} at first");
+        assert!(later < TWO_ROUNDS + HEDGING, "fault {number}: {later:?} later");
     }
 }
 
@@ -46,10 +48,9 @@ fn with_that_standby_dead_no_write_waits_for_it() {
     let mut story = larkspur();
     story.longest_write(20, DIE, Node::Keeper(REMOTE));
     let longest = story.longest_write(200, DIE, Node::Keeper(REMOTE));
-    assert!(longest < ONE_ROUND, "{longest:?}");
+    assert!(longest < TWO_ROUNDS, "{longest:?}");
 }
 
-/// The sixth vote would then be the farthest acceptor's, so the slot must be firmly secured.
 #[test]
 fn whichever_acceptor_is_frozen_a_write_takes_one_round() {
     for number in [1, 3, 5] {
@@ -87,7 +88,7 @@ impl Story {
             self.world.call(leader, true);
             self.wait(7 * MS);
         }
-        self.wait(ONE_ROUND + HEDGING);
+        self.wait(TWO_ROUNDS + HEDGING);
         assert_eq!(self.world.keepers[leader].clients_waiting(), 0);
         self.world.keepers[leader].longest_wait
     }

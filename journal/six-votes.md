@@ -1,5 +1,7 @@
 # Six votes in place of a second round
 
+Leaders [no longer secure slots in this way](bugs/a-site-and-one-more-acceptor.md). Recovery still handles those of release 0.2.0, and the standbys still race.
+
 ## The problem
 
 A slot commits only once it is [secured](stranded-slot.md), and only the other site's standby could do that in one round. With `keeper-b1` dead or starved,

@@ -15,7 +15,7 @@ shares. A vote is a share *and* stored watermarks that cover it. So if a slot co
 secured, and recovery drops all that lies beyond, whoever is silent. A neighbour's copy now simply secures nothing, so the rule about when it
 may stand in for the backup is gone.
 
-A neighbour's copy has [since come to secure a slot again](six-votes.md), for one vote more.
+In release 0.2.0 a neighbour's copy [secured a slot again](six-votes.md), for one vote more. That was [taken back](bugs/a-site-and-one-more-acceptor.md).
 
 The watermark is part of a vote, so an acceptor that has lost nothing must never show less than it acknowledged. A first draft kept it
 only beside the last share, passed every test, and could lose a write. An independent check found these:

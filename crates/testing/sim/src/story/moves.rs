@@ -143,6 +143,7 @@ fn a_leader_that_is_moved_away_answers_every_call_before_it_leaves() {
 #[test]
 fn a_leaver_is_not_dropped_while_its_write_may_yet_be_answered() {
     let mut story = pool();
+    story.world.keepers.iter_mut().for_each(|host| host.machine.clock.rate = 1000);
     let leaver = story.leader();
     let index = usize::from(leaver.0);
     story.world.replace(Node::Keeper(leaver), keeper(3));

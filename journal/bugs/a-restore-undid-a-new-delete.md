@@ -9,3 +9,5 @@
 **Fix.** The comparison also names the revision at which the key was seen to be absent. It fails if the history has a later change of that key. A leader of 0.2.0 passes over that field.
 
 **Test.** `TestAWriteStopsARestoreOfItsKeyAndStays`.
+
+**What is still open (TL6).** If the history is compacted past that delete meanwhile, no trace of the key is left, and the restore goes on. To fail at every Compact instead could keep a long restore from ever ending on a short history. `a_delete_that_was_compacted_fails_a_restores_comparison` is expected to fail.

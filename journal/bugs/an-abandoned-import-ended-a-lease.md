@@ -11,3 +11,5 @@
 **Test.** `a_store_is_not_loaded_while_a_client_holds_a_lease`.
 
 **Cost.** `import` and `restore` are refused until those leases have ended.
+
+**TL5.** A second check found that the fix missed a cluster in which a load had been abandoned before. The same test now has that case.

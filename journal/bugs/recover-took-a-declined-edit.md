@@ -9,3 +9,5 @@
 **Fix.** At the same version the backup stores the committed text, and `recover` takes the log's tuning and says so. It keeps the file's rights there, since an operator may have had no cluster left to take one away in.
 
 **Test.** `TestAnEditThatWasNotAppliedIsNeitherBackedUpNorRecovered`.
+
+**TL8.** A second check found the same with a quota in a `[[node]]`. Those now come from the log with the tuning, and the same test has one.

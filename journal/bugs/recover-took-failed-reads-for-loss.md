@@ -11,3 +11,5 @@
 **Test.** `TestRecoverTakesNoFailedReadForAMissingShare`.
 
 **Cost.** With few folders, one that has a bad sector must first be copied with zeros in its place.
+
+**TL9.** A second check found that this refusal removed a link that was given as `--into`, and not what lay behind it. It now empties the folder. That was checked only by hand.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"os"
 	"os/exec"
@@ -10,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"blindlog/verify/cluster"
 )
 
@@ -17,21 +20,14 @@ import (
 func TestTimesAreRestoredRightlyAfterARunWithAllClocksAhead(t *testing.T) {
 	t.Parallel()
 	s, v := startSite(t, cluster.Options{}), newVault(t)
-	restart := func(env []string) {
-		s.Keepers().Kill()
-		for _, keeper := range s.Keepers() {
-			keeper.Env = env
-		}
-		must(t, errors.Join(s.Keepers().Start(), s.AwaitHealthy()))
-	}
 	s.admit(0, 1)
 	v.backUp(s).succeeds(upToDate)
 	early := quietMoment()
 	v.backUp(s).succeeds(upToDate)
 	ahead := v.withClock(24 * time.Hour)
-	restart(ahead.env)
+	s.restartKeepers(ahead.env)
 	ahead.backUp(s).succeeds(upToDate)
-	restart(nil)
+	s.restartKeepers(nil)
 	s.admit(1, 2)
 	unknown := quietMoment()
 	v.backUp(s).succeeds("The clocks have gone back")
@@ -45,6 +41,32 @@ func TestTimesAreRestoredRightlyAfterARunWithAllClocksAhead(t *testing.T) {
 	v.restore(s, "--prefix=patient/").succeeds("40 unchanged")
 }
 
+// TL4. The next run comes too late to see the clocks behind the backup's end.
+func TestATimeThatWouldLackAChangeIsRefused(t *testing.T) {
+	t.Parallel()
+	const lead = 45 * time.Second
+	s, v := startSite(t, cluster.Options{}), newVault(t)
+	s.admit(0, 1)
+	v.backUp(s).succeeds(upToDate)
+	s.restartKeepers(v.withClock(lead).env)
+	v.backUp(s).succeeds(upToDate)
+	caughtUp := time.Now().Add(lead)
+	s.restartKeepers(nil)
+	s.admit(1, 2)
+	at := quietMoment()
+	time.Sleep(time.Until(caughtUp))
+	v.backUp(s).succeeds(upToDate)
+	v.restore(s, "--prefix=patient/", "--at", at).fails("cannot restore")
+}
+
+func (s site) restartKeepers(env []string) {
+	s.Keepers().Kill()
+	for _, keeper := range s.Keepers() {
+		keeper.Env = env
+	}
+	must(s.t, errors.Join(s.Keepers().Start(), s.AwaitHealthy()))
+}
+
 // TI4
 func TestAnEditThatWasNotAppliedIsNeitherBackedUpNorRecovered(t *testing.T) {
 	t.Parallel()
@@ -54,6 +76,7 @@ func TestAnEditThatWasNotAppliedIsNeitherBackedUpNorRecovered(t *testing.T) {
 	const edit = "audit_age = '5s'"
 	text, err := os.ReadFile(s.Config())
 	edited := strings.Replace(string(text), "[tuning]\n", "[tuning]\n"+edit+"\n", 1)
+	edited = strings.Replace(edited, "[[node]]\n", "[[node]]\nquota_bytes = '77MiB'\n", 1) // TL8
 	must(t, errors.Join(err, os.WriteFile(s.Config(), []byte(edited), 0o600)))
 	s.run("apply").fails("audit_age")
 	v.backUp(s).succeeds(upToDate)
@@ -67,7 +90,7 @@ func TestAnEditThatWasNotAppliedIsNeitherBackedUpNorRecovered(t *testing.T) {
 	}
 	said, err := command.CombinedOutput()
 	recovered, _ := os.ReadFile(filepath.Join(into, "cluster.toml"))
-	if err != nil || strings.Contains(stored, edit) || strings.Contains(string(recovered), edit) {
+	if err != nil || strings.Contains(stored, edit) || strings.Contains(string(recovered), edit) || strings.Contains(string(recovered), "77MiB") {
 		t.Fatalf("the backup has:\n%s\n`recover` said %s (%v), and made:\n%s", stored, said, err, recovered)
 	}
 }
@@ -90,4 +113,24 @@ func TestAnExpiredCopyMakesRoomInAFullPlace(t *testing.T) {
 	v.backUp(s).fails("No space left")
 	v.backUp(s, "--keep=0s").succeeds(upToDate)
 	v.verify().succeeds("100 records")
+}
+
+// TL7
+func TestAnExpiredCopyGoesThoughAnUnfinishedOneHasFallenBehind(t *testing.T) {
+	t.Parallel()
+	v, disk := newVault(t), t.TempDir()
+	must(t, syscall.Mount("small", disk, "tmpfs", 0, "size=3m"))
+	t.Cleanup(func() { _ = syscall.Unmount(disk, syscall.MNT_DETACH) })
+	v.place = filepath.Join(disk, "backup")
+	s := startSite(t, cluster.Options{})
+	s.admit(0, 15)
+	v.backUp(s).succeeds(upToDate)
+	v.backUp(s, "--full").succeeds(upToDate)
+	v.backUp(s, "--full").fails("No space left")
+	s.do(put("patient/0/0", 10))
+	last := s.do(put("patient/0/0", 20))
+	call(t, func(ctx context.Context) (*clientv3.CompactResponse, error) { return s.client.Compact(ctx, last) })
+	v.backUp(s).fails("No space left")
+	v.backUp(s, "--keep=0s").succeeds(upToDate)
+	v.verify().succeeds("150 records")
 }

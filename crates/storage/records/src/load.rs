@@ -67,9 +67,11 @@ pub(crate) fn execute(
         Phase::Empty | Phase::Finished if state.revision <= 1 && counters.revision > 1 => {
             state.set_phase(Phase::InUse)
         }
-        // A load could take over a client's lease by its id, and clearing the load would end it.
-        Phase::Empty if leases::has_any(tx)? => state.set_phase(Phase::InUse),
         _ => {}
+    }
+    // A load could take over a client's lease by its id, and clearing the load would end it.
+    if state.phase() == Phase::Empty && leases::has_any(tx)? {
+        state.set_phase(Phase::InUse);
     }
     // Release 0.2.0 passes over this step too. The sender sees that in the state.
     if let Some(step) = request.step.filter(|it| is_upgraded || !matches!(it, Step::Erasures(_))) {

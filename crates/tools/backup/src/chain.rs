@@ -171,7 +171,11 @@ impl Archive {
 
     /// Names an object that a restore from `newest` needs, and that is missing or has another size.
     pub(crate) async fn check_presence(&self, newest: &Entry) -> Result<()> {
-        let first = newest.first_needed();
+        self.check_presence_from(newest, newest.first_needed()).await
+    }
+
+    /// The same, for all since the generation `first`.
+    pub(crate) async fn check_presence_from(&self, newest: &Entry, first: u64) -> Result<()> {
         let mut present = HashSet::new();
         for generation in newest.generations.iter().filter(|it| it.first >= first) {
             let folder = Pack::folder(generation.first);

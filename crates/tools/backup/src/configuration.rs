@@ -36,6 +36,11 @@ impl LatestConfiguration {
             .to_owned()
     }
 
+    pub fn is_upgraded(&self) -> bool {
+        Cluster::parse(&self.text(), self.file.path())
+            .is_ok_and(|it| config::is_upgraded(it.protocol))
+    }
+
     /// An editor may be saving the file just now, so one that is not valid is passed over.
     pub async fn reread(&mut self) {
         if let Ok(text) = tokio::fs::read_to_string(self.file.path()).await

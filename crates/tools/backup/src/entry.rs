@@ -320,11 +320,11 @@ impl Entry {
     }
 
     /// Gives up the generations that are older than `keep` by both the keepers' clocks and this
-    /// machine's. The caller must have checked all from [`Self::first_needed`] on, and none goes
-    /// unless that includes a whole one. Returns whether any did.
+    /// machine's. The caller must have checked all from [`Self::last_whole`] on. Returns whether
+    /// there were any.
     pub(crate) fn expire(&mut self, keep: Option<Duration>, date: Time) -> bool {
         let (keepers, own) = (self.setbacks.shown(date), Time::now());
-        let cutoff = match keep.filter(|_| self.first_needed() <= self.last_whole()) {
+        let cutoff = match keep {
             Some(Duration::ZERO) => Time(u64::MAX),
             Some(keep) => self.setbacks.date_of(keepers.min(own) - keep, keepers.max(own)),
             None => return false,
@@ -339,10 +339,7 @@ impl Entry {
             return false;
         };
         self.generations.drain(..kept);
-        self.spans.list.retain_mut(|(from, to)| {
-            *from = whole.max(*from);
-            from <= to
-        });
+        self.spans.keep(|(from, to)| [(whole.max(from), to)]);
         true
     }
 }
@@ -367,6 +364,18 @@ impl Spans {
 
     pub fn end(&self) -> Option<Time> {
         self.list.last().map(|it| it.1)
+    }
+
+    /// Keeps `from` and `to` themselves.
+    pub(crate) fn leave_out(&mut self, from: Time, to: Time) {
+        self.keep(|(first, last)| [(first, last.min(from)), (first.max(to), last)]);
+    }
+
+    /// Replaces each by its parts. The last part of one that is open stays even if it is empty so far.
+    fn keep<const N: usize>(&mut self, parts: impl Fn((Time, Time)) -> [(Time, Time); N]) {
+        let mut list = Vec::from_iter(self.iter().flat_map(parts));
+        let growing = list.pop_if(|_| self.is_open);
+        self.list = list.into_iter().filter(|(from, to)| from <= to).chain(growing).collect();
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = (Time, Time)> {

@@ -12,7 +12,7 @@ use tokio::sync::{Mutex, mpsc};
 use tokio::time::{Instant, sleep, timeout_at};
 use transfer::{Erasures, KeyValue, Source};
 
-use crate::clock::Clock;
+use crate::clock::{Clock, DATE_ERROR_MAX};
 use crate::entry::{Moment, Progress, Scan};
 use crate::lineage::Lineage;
 use crate::pack::{Contents, Pack, Row};
@@ -114,7 +114,8 @@ impl Follower {
     }
 
     /// A change was written before it arrived here, and before the second that the keeper names.
-    async fn follow(self, revision: i64, mut dated: Time) -> Result<()> {
+    async fn follow(self, revision: i64, floor: Time) -> Result<()> {
+        let mut dated = floor;
         if revision <= 1 {
             self.await_first_change().await?;
         }
@@ -126,7 +127,11 @@ impl Follower {
             let arrived = clock.now().next();
             Vec::from_iter(changes.into_iter().map(|change| {
                 let written = Time::default() + Duration::from_secs(change.written_before);
-                dated = dated.max(arrived.min(clock.date_of(written)));
+                let written = clock.date_of(written);
+                clock.note_if_misdated(written, floor);
+                // A clock that is behind the last date says nothing of this one.
+                let is_behind = arrived + DATE_ERROR_MAX < dated;
+                dated = dated.max(if is_behind { written } else { arrived.min(written) });
                 Row::new(change, dated)
             }))
         });

@@ -204,7 +204,7 @@ impl Writer {
         let cluster = Cluster::load(self.config.file.path())?;
         self.sources = Source::of_each_shard(&cluster)?;
         self.begin().await?;
-        _ = tokio::join!(flush_trail(&cluster, self.options.say), self.config.fetch());
+        flush_trail(&cluster, self.options.say).await;
         let mut chores = (
             spawn(self.keep_noting()).boxed(),
             spawn(self.keep_pruning()),
@@ -251,6 +251,7 @@ impl Writer {
         };
         self.lineages = Lineage::load(&self.archive, &self.draft).await?.into();
         self.check_logs().await?;
+        _ = self.config.fetch().await;
         self.clock.stay_after(self.draft.latest_time());
         self.allow_for_setback().await?;
         if is_first_try {
@@ -289,7 +290,8 @@ impl Writer {
 
     /// Otherwise all changes would get one date, until the clocks were back where they had been.
     async fn allow_for_setback(&mut self) -> Result<()> {
-        if self.clock.set_back_from().is_none() {
+        // Release 0.2.0 would take the dates for times.
+        if self.clock.set_back_from().is_none() || !self.config.is_upgraded() {
             return Ok(());
         }
         let sure = self.archive.last_end_before(&self.draft, self.clock.now()).await?;
@@ -345,7 +347,7 @@ impl Writer {
         let mut pruned = newest.clone();
         if damage.is_none()
             && pruned.expire(self.options.keep, self.clock.now())
-            && self.archive.check_presence(&newest).await.is_ok()
+            && self.archive.check_presence_from(&newest, newest.last_whole()).await.is_ok()
         {
             newest = pruned;
         }
@@ -501,7 +503,10 @@ impl Writer {
 
     async fn commit(&mut self) -> Result<()> {
         self.draft.written = self.clock.now();
-        if self.is_whole {
+        if let Some((from, to)) = self.clock.take_misdated() {
+            self.draft.spans.leave_out(from, to);
+        }
+        if self.is_whole && self.draft.first_needed() <= self.draft.last_whole() {
             self.draft.expire(self.options.keep, self.draft.written);
         }
         self.config.reread().await;

@@ -239,7 +239,31 @@ fn a_store_is_not_loaded_while_a_client_holds_a_lease() {
     assert!(take(&mut rig, 1, begin(0)) == Err(Rejection::NotEmpty));
     rig.call(crate::leases::revoke(7, "ward")).unwrap();
     rig.settle();
-    take(&mut rig, 1, begin(0)).unwrap();
+    for step in [begin(0), Step::Advance(1), Step::Finish(true)] {
+        take(&mut rig, 1, step).unwrap();
+    }
+    // TL5: that load was given up.
+    rig.call(crate::leases::grant(8, 3600)).unwrap();
+    assert!(take(&mut rig, 2, begin(1)) == Err(Rejection::NotEmpty));
+}
+
+/// Open bug TL6.
+#[test]
+#[should_panic(expected = "the delete went unnoticed")]
+fn a_delete_that_was_compacted_fails_a_restores_comparison() {
+    let mut rig = Rig::new(FOREVER);
+    rig.write_all([put("other", "")]);
+    let compare =
+        Compare { key: bytes("a"), unchanged_since: rig.revision(), ..Default::default() };
+    let txn = Request::Txn(TxnRequest { compare: vec![compare], ..Default::default() });
+    let holds =
+        |rig: &Rig| TxnResponse::decode(rig.read(&txn, UNLIMITED).unwrap()).unwrap().succeeded;
+    assert!(holds(&rig));
+    rig.write_all([put("a", "x"), delete("a", ""), put("other", "")]);
+    assert!(!holds(&rig));
+    rig.write_all([compact(rig.revision())]);
+    rig.settle();
+    assert!(!holds(&rig), "the delete went unnoticed");
 }
 
 #[test]

@@ -66,9 +66,17 @@ impl ClusterFile {
         }
     }
 
+    /// With each node's own quota.
     pub fn take_tuning(&mut self, other: &Self) {
         let tuning = other.document.get("tuning").and_then(|it| it.clone().into_table().ok());
         self.document["tuning"] = Item::Table(Table::from_iter(tuning.unwrap_or_default()));
+        let nodes = other.document.get("node").and_then(Item::as_array_of_tables);
+        for theirs in nodes.into_iter().flatten() {
+            let name = theirs.get("name").and_then(Item::as_str).unwrap_or_default();
+            if let Ok(ours) = self.entry("node", name) {
+                ours["quota_bytes"] = theirs.get("quota_bytes").cloned().unwrap_or_default();
+            }
+        }
     }
 
     /// The format decides what a `*` in the clients' rights means. A later one also asks more of

@@ -147,7 +147,10 @@ fn recover(args: Args, complaints: &mut Complaints) -> Result<()> {
     let is_enough = |it: &Remains| it.count_read_whole() >= lost.quorums().prepare();
     if !unread.is_empty() && !shards.iter().all(is_enough) {
         // It has only what this run wrote, and its list of lost records would be false.
-        fs::remove_dir_all(&args.into)?;
+        for made in args.into.read_dir()? {
+            let path = made?.path();
+            if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
+        }
         bail!(
             "no cluster was made: reads of {} failed, so acknowledged writes could be missing. Run \
              this again. For a bad disk, give a copy that has zeros for what cannot be read",
@@ -167,10 +170,18 @@ fn recover(args: Args, complaints: &mut Complaints) -> Result<()> {
         let logged = ClusterFile::new(&latest.text, args.config.clone())?;
         file.document["spread"] = logged.document.get("spread").cloned().unwrap_or_default();
         // An edit leaves the version as it is, and `apply` may have declined it.
-        if latest.version == lost.version && logged.parse()?.tuning != lost.tuning {
+        let committed = logged.parse()?;
+        let is_edited = |node: &config::Node| {
+            committed.node(&node.name).is_some_and(|it| {
+                committed.tuning_of(it).quota_bytes != lost.tuning_of(node).quota_bytes
+            })
+        };
+        if latest.version == lost.version
+            && (committed.tuning != lost.tuning || lost.nodes().iter().any(is_edited))
+        {
             file.take_tuning(&logged);
             verdicts.push(format!(
-                "The [tuning] of {} has edits that were never applied, so the log's is used.",
+                "The [tuning] or quotas of {} have edits that were never applied, so the log's are used.",
                 args.config.display()
             ));
         }

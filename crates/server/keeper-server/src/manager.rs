@@ -159,7 +159,8 @@ impl ShardManager {
             cluster: cluster.id,
             shard,
             is_only_shard: cluster.shards().len() == 1,
-            inherited_slots: cluster.inherited_slots(shard),
+            // An edit of the node's own file counts for nothing beside what is committed.
+            inherited_slots: view.committed().unwrap_or(cluster).inherited_slots(shard),
             quorums: cluster.quorums(),
             dealer: self.factory.host.site_keys().borrow().dealer.clone(),
             signing_key: self.factory.signing_key.clone(),

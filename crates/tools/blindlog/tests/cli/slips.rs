@@ -113,3 +113,21 @@ fn a_keepers_new_host_calls_for_a_new_certificate() {
     site.run("cert issue keeper-a1").unwrap();
     assert_eq!(lacking(), 0);
 }
+
+/// TJ2, TL10.
+#[test]
+fn a_higher_inherited_slot_is_refused_and_stops_no_keeper() {
+    let site = Site::new();
+    let mut dev = site.dev("");
+    site.etcdctl("put k v").unwrap();
+    for keeper in ["a1", "a2", "b1"] {
+        let stored = site.path(&format!("data/keeper-{keeper}/directory"));
+        eventually("the committed configuration to be stored", || stored.exists());
+    }
+    let raised = site.config().replacen("\nversion =", "\ninherited_slots = 1000\nversion =", 1);
+    std::fs::write(site.path("cluster.toml"), raised).unwrap();
+    assert_refused(site.run("apply"), "is fixed");
+    dev.stop(rustix::process::Signal::TERM);
+    let _dev = site.dev("");
+    assert_eq!(site.etcdctl("get k").unwrap(), "k\nv\n");
+}

@@ -12,3 +12,5 @@
 **Tests.** `TestATimeThatWouldLackAChangeIsRefused`, and two in `clock.rs`. TL3 and the dating of TL2 were checked only by hand, on real processes.
 
 **What is left.** Changes that are written or read while most keepers' clocks are wrong get wrong dates, as the manual says.
+
+**A wrong guess.** The first form of TL4's fix took every change for dated. What stands in for an erased revision is not, so one erasure took all times off the list. `TestCommandsInAnyOrderLeaveWhatTheModelHas` caught that.

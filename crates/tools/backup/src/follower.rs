@@ -128,7 +128,10 @@ impl Follower {
             Vec::from_iter(changes.into_iter().map(|change| {
                 let written = Time::default() + Duration::from_secs(change.written_before);
                 let written = clock.date_of(written);
-                clock.note_if_misdated(written, floor);
+                // What stands in for an erased revision has no date.
+                if change.written_before > 0 {
+                    clock.note_if_misdated(written, floor);
+                }
                 // A clock that is behind the last date says nothing of this one.
                 let is_behind = arrived + DATE_ERROR_MAX < dated;
                 dated = dated.max(if is_behind { written } else { arrived.min(written) });

@@ -4,6 +4,8 @@ package compat
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -97,27 +99,33 @@ func TestALockThatLeavesLateTakesNoLockFromGosMutex(t *testing.T) {
 func TestALockWithAnIDThatIsGivenUpAsItTakesTheLockHoldsNothing(t *testing.T) {
 	c := cluster.ForTest(t, cluster.Options{})
 	c.CutsCatchLaggingBytes()
-	standby, there, elsewhere := standbyAndOthers(t, c)
-	grantAll(t, elsewhere, 1)
-	c.Lag(standby, c.Keepers(), lag)
-	impatient, giveUp := context.WithCancel(underID(t.Context(), "lock"))
-	first := begin(t, impatient, there, lock+"Lock", "ward", 1)
-	awaitCount(t, elsewhere, "ward/", 1)
-	// It reads once before that.
-	time.Sleep(lag + lag/2)
-	c.CutOneWay(standby, c.Keepers())
-	c.Lag(standby, c.Keepers(), 0)
-	time.AfterFunc(2*lag, giveUp)
-	if strings.Contains(first(), ": revision ") {
-		t.Log("the cut came too late, so the lock is held")
-		await(t, elsewhere, v3.OpDelete("ward/1"), nil)
+	grantAll(t, connect(t, c), 1)
+	for try := range 10 {
+		id := fmt.Sprint("lock", try)
+		standby, there, elsewhere := standbyAndOthers(t, c)
+		c.Lag(standby, c.Keepers(), lag)
+		impatient, giveUp := context.WithCancel(underID(t.Context(), id))
+		first := begin(t, impatient, there, lock+"Lock", "ward", 1)
+		awaitCount(t, elsewhere, "ward/", 1)
+		// It reads once before that.
+		time.Sleep(lag + lag/2)
+		c.CutOneWay(standby, c.Keepers())
+		c.Lag(standby, c.Keepers(), 0)
+		time.AfterFunc(2*lag, giveUp)
+		if strings.Contains(first(), ": revision ") {
+			t.Log("the cut came too late, so the lock is held")
+			c.Heal()
+			await(t, elsewhere, v3.OpDelete("ward/1"), nil)
+			continue
+		}
+		begin(t, bounded(t), there, election+"Resign")()
+		c.Heal()
+		awaitCount(t, elsewhere, "ward/", 0)
+		succeeds(t, begin(t, underID(bounded(t), id), elsewhere, lock+"Lock", "ward", 1))
+		awaitCount(t, elsewhere, "ward/", 1)
 		return
 	}
-	begin(t, bounded(t), there, election+"Resign")()
-	c.Heal()
-	awaitCount(t, elsewhere, "ward/", 0)
-	succeeds(t, begin(t, underID(bounded(t), "lock"), elsewhere, lock+"Lock", "ward", 1))
-	awaitCount(t, elsewhere, "ward/", 1)
+	t.Fatal("no cut caught the Lock")
 }
 
 // TH7. Each try that is given up ends a round, and the last try must not go through them all.
@@ -182,4 +190,24 @@ func TestAWaiterThatLosesItsRightsLeavesTheQueue(t *testing.T) {
 		t.Fatal(told)
 	}
 	awaitCount(t, admin, "ward/", 1)
+}
+
+// TK3
+func TestALockThatOutlastsAnOutageIsListedOnce(t *testing.T) {
+	c := cluster.ForTest(t, cluster.Options{Tuning: map[string]any{"request_timeout": "2s"}})
+	leader, err := c.Leader()
+	must(t, err)
+	client := connect(t, c, leader)
+	grantAll(t, client, 1)
+	c.Acceptors()[4:].Freeze()
+	locked := begin(t, t.Context(), client, lock+"Lock", "ward", 1)
+	time.Sleep(3 * time.Second)
+	c.Acceptors()[4:].Thaw()
+	succeeds(t, locked)
+	trail, err := c.Command("audit", "--prefix=ward/")
+	must(t, err)
+	lines := slices.DeleteFunc(strings.Split(trail, "\n"), func(it string) bool { return !strings.Contains(it, `"Lock"`) })
+	if distinct := slices.Compact(slices.Sorted(slices.Values(lines))); len(lines) == 0 || len(distinct) < len(lines) {
+		t.Fatalf("the trail has:\n%s", trail)
+	}
 }

@@ -23,6 +23,8 @@ pub const QUEUE: &[u8] = &[FOLD];
 
 /// Each statement that is added to a row copies it.
 const ROW_BYTES: usize = 1 << 10;
+/// A page of fewer small rows could be larger than they are.
+const SHRINKING_ROWS: u64 = 256;
 /// One command takes rows until it has either of these.
 const FOLDED_ROWS: usize = 4096;
 const FOLDED_BYTES: usize = 2 << 20;
@@ -65,6 +67,17 @@ impl Queue {
         };
         Self { end: queue.end + 1, ..queue }.save(tx);
         Ok(())
+    }
+
+    /// Whether pages would take less room than its rows. While the disks are low, only that counts.
+    pub fn would_shrink(self, view: &impl View) -> Result<bool> {
+        let rows = view.scan(&row_key(FOLD, self.first), Some(&row_key(FOLD, self.end)));
+        for found in rows.take(SHRINKING_ROWS as usize) {
+            if found?.1.head().is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(self.end - self.first >= SHRINKING_ROWS)
     }
 
     /// The command that turns the first rows into pages. `new_id` gives each page's.

@@ -12,8 +12,6 @@ use crate::readers::off_thread;
 
 /// So many rows are folded before their time.
 const EARLY_ROWS: u64 = 2048;
-/// While the disks are low only deletes add rows. A page of a few would be larger than they are.
-const LOW_ON_SPACE_ROWS: u64 = 256;
 
 /// Whenever this keeper leads `shard`.
 pub async fn fold_in_time(host: Host, shard: ShardId) {
@@ -24,7 +22,12 @@ pub async fn fold_in_time(host: Host, shard: ShardId) {
                 let rows = queue.end - queue.first;
                 let is_due = match host.shards().get(&shard).is_some_and(is_writable) {
                     true => empty_at.elapsed() >= GATHERING_TIME || rows >= EARLY_ROWS,
-                    false => rows >= LOW_ON_SPACE_ROWS,
+                    false => {
+                        let store = store.clone();
+                        off_thread(move || queue.would_shrink(&store.snapshot()))
+                            .await
+                            .unwrap_or(false)
+                    }
                 };
                 if is_due
                     && let began = Instant::now()

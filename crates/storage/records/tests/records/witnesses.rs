@@ -89,6 +89,18 @@ fn the_events_of_deletes_are_made_into_pages_on_a_full_disk() {
     assert_eq!(trail_after(&mut rig, vec![fold]), [("a".into(), 3)]);
 }
 
+/// TK4.
+#[test]
+fn one_large_event_is_worth_a_page_on_a_full_disk() {
+    let mut rig = Rig::new(FOREVER);
+    for (key, would_shrink) in [("a".to_owned(), false), ("b".repeat(2000), true)] {
+        send(&mut rig, vec![(&key, put(&key, 0))]);
+        rig.commit();
+        let view = rig.reader.snapshot();
+        assert_eq!(trail::Queue::of(&view).unwrap().would_shrink(&view).unwrap(), would_shrink);
+    }
+}
+
 #[test]
 fn the_keys_of_a_revoke_are_recorded_by_the_slot_that_deletes_them() {
     let mut rig = Rig::new(FOREVER);

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, HashSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{BufWriter, Stdout, Write, stdout};
 use std::net::IpAddr;
 
@@ -17,8 +18,9 @@ const SORTED_MAX: usize = 500_000;
 
 pub struct Lines {
     waiting: BinaryHeap<Reverse<Waiting>>,
-    /// The best that is known of each witnessed call, by its time, keeper and serial.
-    best: BTreeMap<(u64, usize, u16), Knowledge>,
+    /// The best that is known of each witnessed call, by its time, keeper and serial. With it is a hash
+    /// of that event's lines, since both may know the same.
+    best: BTreeMap<(u64, usize, u16), (Knowledge, u64)>,
     keepers: Vec<String>,
     count: u64,
     pages: HashSet<u128>,
@@ -93,10 +95,16 @@ impl Lines {
                     let event = event?;
                     let (time_ms, touches) = (event.ending.time_ms, &event.call.touches);
                     latest_ms = latest_ms.max(time_ms);
-                    let twin = self.note_twin(page, &event);
-                    for touch in touches.iter().map(Some).chain(touches.is_empty().then_some(None))
-                    {
-                        let line = serde_json::to_string(&Line::new(page, who, &event, touch))?;
+                    let touches =
+                        touches.iter().map(Some).chain(touches.is_empty().then_some(None));
+                    let lines =
+                        touches.map(|it| serde_json::to_string(&Line::new(page, who, &event, it)));
+                    let lines = lines.collect::<Result<Vec<_>, _>>()?;
+                    let twin = self.twin_of(page, &event);
+                    if twin.is_some_and(|it| !self.note(time_ms, it, &lines)) {
+                        continue;
+                    }
+                    for line in lines {
                         self.count += 1;
                         self.waiting.push(Reverse((time_ms, twin, self.count, line)));
                     }
@@ -115,8 +123,11 @@ impl Lines {
         while self.waiting.len() > left
             && let Some(Reverse((time_ms, twin, _, line))) = self.waiting.pop()
         {
-            let is_outdone =
-                |it: Twin| self.best.get(&(time_ms, it.keeper, it.serial)) > Some(&it.knowledge);
+            let is_outdone = |it: Twin| {
+                self.best
+                    .get(&(time_ms, it.keeper, it.serial))
+                    .is_some_and(|best| best.0 > it.knowledge)
+            };
             if !twin.is_some_and(is_outdone) {
                 writeln!(self.out, "{line}")?;
             }
@@ -127,7 +138,7 @@ impl Lines {
         Ok(())
     }
 
-    fn note_twin(&mut self, page: &Page, Event { ending, .. }: &Event) -> Option<Twin> {
+    fn twin_of(&mut self, page: &Page, Event { ending, .. }: &Event) -> Option<Twin> {
         let Tally::Serial(serial) = ending.tally else { return None };
         let keeper = self.keepers.iter().position(|it| *it == page.keeper).unwrap_or_else(|| {
             self.keepers.push(page.keeper.clone());
@@ -135,9 +146,15 @@ impl Lines {
         });
         let knowledge =
             (matches!(ending.outcome, Outcome::Ok | Outcome::CompareFailed), ending.revision);
-        let best = self.best.entry((ending.time_ms, keeper, serial)).or_default();
-        *best = knowledge.max(*best);
         Some(Twin { keeper, serial, knowledge })
+    }
+
+    /// Returns false if its twin has just these lines.
+    fn note(&mut self, time_ms: u64, twin: Twin, lines: &[String]) -> bool {
+        let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(lines);
+        let best = self.best.entry((time_ms, twin.keeper, twin.serial)).or_default();
+        let known = (twin.knowledge, hash);
+        std::mem::replace(best, known.max(*best)) != known
     }
 }
 

@@ -51,7 +51,7 @@ pub async fn verify(shards: &[Source], earlier: Option<Seal>) -> Result<()> {
         if found.kept.start >= pages {
             flaws
                 .push(format!("shard {shard} no longer keeps any of the trail that has that seal"));
-        } else if found.link.is_none() && !found.is_broken {
+        } else if pages <= found.kept.end && found.link.is_none() && !found.is_broken {
             flaws.push(format!(
                 "shard {shard} lacks the page of that seal: it has been tampered with, or was full \
                  and has discarded its older seals"

@@ -74,3 +74,5 @@ With `STORY_SEED` from 1 to 8, between none and nine of the 268 scripts failed, 
 | `a_write_that_was_lost_on_its_way_to_a_living_leader_is_soon_given_up`, `a_keeper_whose_pieces_come_late_leaves_them_to_the_leader` | 7 | Not traced |
 
 So a change that gives the scripts other luck may well fail a few. Each seed always takes the same course, so none is unsteady in `./check`.
+
+The tests of K33 and K34 offer a fixed load that a crowded machine cannot carry, and the first failed so again in a full check. Both now run on cores of their own, and are otherwise unchanged.

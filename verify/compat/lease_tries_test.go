@@ -128,6 +128,16 @@ func TestLeasesEndWhileTheirShardsLeaderIsDrained(t *testing.T) {
 	for ctx := bounded(t); err != nil || shards[1].Moving == nil; shards, err = c.Shards() {
 		must(t, ctx.Err())
 	}
+	// One is renewed while it gets keys in both shards.
+	shared, err := client.Grant(bounded(t), 15)
+	must(t, err)
+	holding, die := context.WithCancel(t.Context())
+	_, err = client.KeepAlive(holding, shared.ID)
+	must(t, err)
+	for patient := range 24 {
+		await(t, client, v3.OpPut(fmt.Sprintf("patient-%d/lock-shared", patient), "", v3.WithLease(shared.ID)), nil)
+	}
+	die()
 	var keys []string
 	for ctx := bounded(t); len(keys) < 24; must(t, ctx.Err()) {
 		key := fmt.Sprintf("patient-%d/lock", len(keys))

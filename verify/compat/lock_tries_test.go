@@ -35,7 +35,13 @@ func succeeds(t *testing.T, next func() string) string {
 }
 
 func TestLocksHonourRequestIDs(t *testing.T) {
-	client := connect(t, cluster.ForTest(t, cluster.Options{}))
+	for _, shards := range []int{0, 2} {
+		t.Run(fmt.Sprint(shards), func(t *testing.T) { locksHonourRequestIDs(t, shards) })
+	}
+}
+
+func locksHonourRequestIDs(t *testing.T, shards int) {
+	client := connect(t, cluster.ForTest(t, cluster.Options{Shards: shards}))
 	grantAll(t, client, 1, 2)
 	call := func(id, method string, request ...any) func() string {
 		return begin(t, underID(bounded(t), id), client, lock+method, request...)
@@ -55,10 +61,12 @@ func TestLocksHonourRequestIDs(t *testing.T) {
 	awaitCount(t, client, "ward/", 2)
 	giveUp()
 	awaitCount(t, client, "ward/", 1)
-	last, err := client.Put(bounded(t), "other", "")
-	must(t, err)
-	_, err = client.Compact(bounded(t), last.Header.Revision)
-	must(t, err)
+	if shards == 0 {
+		last, err := client.Put(bounded(t), "other", "")
+		must(t, err)
+		_, err = client.Compact(bounded(t), last.Header.Revision)
+		must(t, err)
+	}
 	nextTry := call("waiter", "Lock", "ward", 2)
 	awaitCount(t, client, "ward/", 2)
 	succeeds(t, call("last", "Unlock", "ward/1"))

@@ -22,9 +22,9 @@ func TestNoDiskYieldsARecordOnceEraseHasReturned(t *testing.T) {
 	for _, fixture := range []string{"stopped", "shards"} {
 		t.Run(fixture, func(t *testing.T) {
 			c := unpack(t, "testdata/a8e91248/"+fixture+".tar.xz")
-			for round, prefix := range Partitions[:2] {
+			for round, prefix := range Partitions[:3] {
 				c.serve(Nodes...)
-				if round > 0 {
+				if round == 2 {
 					c.upgrade()
 				}
 				traces := c.tracesOf(prefix)

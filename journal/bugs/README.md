@@ -182,66 +182,94 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [A backup that was begun before an import never went on (BK18 = UP4, TC6)](a-backup-begun-before-a-load.md)
 - [A backup stored its own folder's outdated `cluster.toml` (TC3)](a-backup-of-outdated-rights.md)
 - [The backup of a cluster that was put back from images mixed two histories (BK21)](a-backup-of-two-histories.md)
+- [A backup whose end was in the future restored wrong times (TI2, TI3)](a-backup-whose-end-was-in-the-future.md)
+- [A large `batch_bytes_max` stopped the log for good (TG5)](a-batch-larger-than-a-frame.md)
 - [CO1: a leader exited when one block of its index was not in memory](a-cold-block-stopped-the-leader.md)
 - [A crash could leave no mark in the audit trail (K109b)](a-crash-without-a-mark.md)
-- [K167b: a quota from an edit that was declined stops puts (open)](a-declined-quota-stops-puts.md)
+- [K167b: a quota from an edit that was declined stopped puts](a-declined-quota-stops-puts.md)
 - [A Campaign that was given up overwrote the leader's value (TD3)](a-failed-campaign-overwrote-a-value.md)
 - [A Lock that had failed took the lock (AP6, US3, AD3)](a-failed-lock-was-held.md)
+- [A failed look for a file was taken for its absence](a-failed-look-was-taken-for-an-absence.md)
+- [One failed read cleared a liar (TG4)](a-failed-read-cleared-a-liar.md)
 - [AD1: one failed read cost a keeper its keyring](a-failed-read-replaced-the-keyring.md)
 - [VA3, VA4, VA5, VA6: a read that failed for a moment destroyed sound data](a-failed-read-was-taken-for-damage.md)
 - [A JSON renewal that failed had the status 200 (AP13 = US7)](a-failed-renewal-was-200.md)
 - [DF4: nothing was saved on a file system that reports no size](a-file-system-without-a-size.md)
-- [One client's flood pushed the others out of the audit trail (K127)](a-flood-that-emptied-the-trail.md)
+- [One client's flood or trickle pushed the others out of the audit trail (K127, K127b)](a-flood-that-emptied-the-trail.md)
+- [A full place was never pruned (TJ1)](a-full-place-was-never-pruned.md)
+- [K158: an overloaded keeper on a very thin link saves nothing (open)](a-keeper-behind-one-megabit.md)
 - [TA4: a keeper exited when a shard came back to it during a long read](a-keeper-locked-itself-out.md)
+- [Reading a landmark again took unbounded memory](a-landmark-of-large-revisions.md)
+- [K107: a delete of over a quarter of all records could not be undone](a-large-delete-outgrew-the-history.md)
 - [One large lease stopped a restore or an import (BK8, US10, LD10)](a-large-lease-stopped-a-load.md)
 - [On a low disk, one large lease kept every lease from ending (AP7)](a-large-lease-stopped-all-expiry.md)
 - [A replaced acceptor that returned late kept its shares (VA7)](a-late-acceptor-kept-its-shares.md)
+- [A paused keeper deleted the key of a lock that was held (TH9)](a-late-leaving-after-its-id-was-forgotten.md)
 - [A leader whose clock was days behind refused every UUIDv7 (K141)](a-leader-days-behind.md)
-- [K135: a leader that no standby hears keeps the lead](a-leader-that-no-standby-hears.md)
+- [K135: a leader that no standby heard kept the lead](a-leader-that-no-standby-hears.md)
+- [K143: a leader that still loads request ids (open)](a-leader-that-still-loads-ids.md)
+- [K151: a leader that is short of CPU keeps the lead (open)](a-leader-without-cpu.md)
 - [`restore --prefix` granted a year's lease for a minute (BK9)](a-lease-granted-again-for-a-minute.md)
 - [TA5: `rebalance` left writes in doubt, and failed reads, with no fault](a-leaver-left-calls-unanswered.md)
 - [A Lock was said to be applied, and was not held (TD2)](a-lock-applied-but-not-held.md)
+- [A Lock with a request id was taken after its deadline, and kept (TH4)](a-lock-taken-after-its-deadline.md)
+- [A Lock with short tries and one id never got a free lock (TH7)](a-lock-that-replayed-every-try.md)
 - [The runbook for a lost administrator's folder dropped `spread` (UP6)](a-lost-folder-lost-spread.md)
+- [K108: a disk that is barely low costs all history (open)](a-low-disk-costs-all-history.md)
 - [A lock that a million sessions had used could not be taken (DK3)](a-much-used-lock.md)
+- [A nearly full standby passed any trial of its disk (K154)](a-nearly-full-standby-passed-any-trial.md)
+- [`apply` did not say that a new host needs a new certificate (TJ3)](a-new-host-without-a-certificate.md)
+- [A refill waited for a silent acceptor to send values that had died](a-page-that-waited-for-dead-values.md)
 - [Writes under a prefix that was being erased made a keeper panic (DK7)](a-panic-beside-an-erasure.md)
-- [One shard's pass may cost another its history (TE1, a lead)](a-pass-cost-another-shards-history.md)
+- [One shard's pass could cost another its puts and its history (TE1)](a-pass-cost-another-shards-history.md)
 - [VA2, UP14: near a quota, a pass discarded all history](a-pass-cost-the-history.md)
-- [A follower ends if its place is away at its start (K163, open)](a-place-away-at-the-start.md)
+- [A follower ended if its place was away at its start, or with an error at SIGTERM (K163)](a-place-away-at-the-start.md)
 - [A swapped backup passed under another path (TF3)](a-place-by-another-path.md)
 - [A place that was away for a moment spoilt the backup, or ended it (BK10, RV5)](a-place-that-was-away.md)
 - [A prefix without its slash took other patients (LD5, DF3)](a-prefix-that-ends-within-a-name.md)
 - [A Proclaim without its lease made a leader permanent (LD8)](a-proclaim-without-its-lease.md)
+- [A purge left erased values on a keeper's disk after a failed read](a-purge-that-missed-dead-values.md)
 - [A Python watch was never cancelled as compacted by an erasure (TB4)](a-python-watch-and-an-erasure.md)
 - [CO3: in a refill, one large range made other requests fail](a-range-starved-others-in-a-refill.md)
 - [After `recover`, `status` showed the backup of the lost cluster (LD7)](a-recovered-clusters-backup.md)
 - [A request with `blindlog-shard` acted on another shard (AP4)](a-request-that-left-its-shard.md)
 - [`status` hid a restart that was due (K167a)](a-restart-that-status-hid.md)
 - [A restore into fewer shards dropped most of the audit trail (LD9)](a-restore-dropped-the-trail.md)
+- [A restore with erasures was refused only after it had loaded](a-restore-refused-after-its-load.md)
+- [`restore --prefix` undid a delete that was made meanwhile (TI6)](a-restore-undid-a-new-delete.md)
 - [A running `restore --prefix` undid an erasure (BK3)](a-restore-undid-an-erasure.md)
 - [A Revoke deleted keys that its client may not write (TB13)](a-revoke-beyond-its-rights.md)
 - [A Revoke deleted the keys of a later lease (AP1, RV7, US1, RE5)](a-revoke-deleted-a-later-leases-keys.md)
-- [A Revoke that was given up left its keys out of the trail (BK20)](a-revoke-without-a-trace.md)
+- [A repeated Revoke got another revision (TH3)](a-revoke-with-another-revision.md)
+- [A Revoke that was given up left its keys out of the trail (BK20, TH5)](a-revoke-without-a-trace.md)
 - [A put that was given up brought a revoked lease back (RV9)](a-revoked-lease-came-back.md)
 - [`disk-key rotate` could leave a keyring under the former key](a-rotation-left-an-unfinished-keyring.md)
-- [A crash drops saved writes from the audit trail (K109a, open)](a-saved-write-missing-from-the-trail.md)
+- [A crash dropped saved writes from the audit trail (K109a)](a-saved-write-missing-from-the-trail.md)
 - [`site-key cancel`, run again, undid itself (TC8)](a-second-site-key-cancel-undid-the-first.md)
 - [A lower `log_bytes_floor` discarded the audit trail unasked (UP8)](a-setting-that-shortened-the-trail.md)
+- [One shard's list was given for all shards, behind `etcd grpc-proxy` (TH1)](a-shard-in-the-proxys-cache.md)
 - [A `--keep` under an hour kept deleted records for over an hour (TC9)](a-short-keep.md)
-- [K136: the log waits after the loss of a site and one more acceptor](a-site-and-one-more-acceptor.md)
+- [K136: the log waited after the loss of a site and one more acceptor](a-site-and-one-more-acceptor.md)
 - [`status` counted a keeper that was catching up as a spare (TC7 = TA6)](a-spare-that-was-catching-up.md)
+- [K165: a standby passes its quota (open)](a-standby-beyond-its-quota.md)
 - [A start raised a folder's format (K171)](a-start-raised-the-format.md)
 - [K106: a start with the clocks ahead discarded all history](a-start-with-the-clocks-ahead.md)
+- [K155: a keeper that stopped told some calls that it was overloaded](a-stop-that-looked-like-an-overload.md)
 - [A RangeStream sent erased records, and served a revoked client (TA2, TA3)](a-stream-outlived-its-confirmation.md)
 - [`restore` took a backup that was put back, or another cluster's (K115a, K115b)](a-swapped-backup.md)
 - [With many shards, the default audit trail alone filled the quota (DK9)](a-trail-that-filled-the-quota.md)
 - [With the examples, a waiter lost its place every 10 s (US8)](a-waiter-lost-its-place.md)
+- [A waiter that lost its rights kept its place, and got the lock (TJ9)](a-waiter-that-lost-its-rights.md)
 - [A revision that was too large to send ended watches in silence (TB11)](a-watch-of-too-large-a-revision-ended-in-silence.md)
+- [A watch passed an erasure that was imported (TI1)](a-watch-passed-an-imported-erasure.md)
 - [A slow watcher got neither a delete nor a cancellation (BK13, RE4, TB5)](a-watcher-missed-an-erased-delete.md)
 - [A follower that woke after it was replaced overwrote the head, or the erasures (BK2, BK15)](a-woken-backup-writer.md)
 - [One bulk writer held up all erasures of a shard (DK10)](a-writer-held-up-all-erasures.md)
+- [An abandoned import ended a client's lease (TI5)](an-abandoned-import-ended-a-lease.md)
 - [A small answer was not repeated if its records came from many bundles (TB7)](an-answer-from-many-bundles.md)
 - [An answer was not repeated if one revision changed its record twice (TB8)](an-answer-with-a-key-changed-twice.md)
 - [An authority with a new name was taken for the old one (TC4, TF2)](an-authority-with-a-new-name.md)
+- [An edit locked its own folder out (TJ5)](an-edit-that-locked-its-folder-out.md)
 - [A backup's entry with no generation panicked the command (K147)](an-entry-without-a-generation.md)
 - [An erased key's name stayed as the bound of a large delete (K126)](an-erased-name-stayed-as-a-bound.md)
 - [Restores misjudged an erasure that was done in only some shards (BK11, K124)](an-erasure-in-some-shards.md)
@@ -251,13 +279,16 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [An import brought ended leases back for two seconds (UP3)](an-import-revived-ended-leases.md)
 - [A running `import` followed a source that had been put back (UP15)](an-import-that-followed-another-history.md)
 - [A patient who was erased during an import could be read in the new cluster (UP2)](an-import-that-kept-an-erased-patient.md)
+- [`import` with no terminal switched over unasked (K111)](an-import-that-opened-unasked.md)
 - [`import` trusted a check that was out of date (UP7)](an-import-that-trusted-an-old-check.md)
 - [After an import, past reads showed half of a large delete (UP10)](an-imported-half-of-a-large-delete.md)
 - [The recipe for an index lost entries (LD6)](an-index-that-lost-entries.md)
 - [A lease from before the upgrade left its keys to a later one (TD4)](an-old-lease-left-its-keys.md)
 - [After an interrupted opening, `import` missed a quiet shard's writes (LD2)](an-opening-that-missed-a-quiet-shard.md)
+- [`upgrade --without` shut out three voters (TJ8)](an-upgrade-without-three-voters.md)
 - [Any client could watch as a backup does (RV2)](any-client-watched-as-a-backup.md)
-- [The audit pages of an interrupted restore stay (K164, open)](audit-pages-of-a-cleared-load.md)
+- [Events of deletes kept a disk full, and a Lock showed twice (TK4, TK3)](audit-events-on-a-full-disk.md)
+- [The audit pages of an interrupted restore stayed (K164)](audit-pages-of-a-cleared-load.md)
 - [`bench` wrote among the patients by default (DF1)](bench-among-the-patients.md)
 - [A new keeper that was cut off held all calls (K140)](calls-at-a-new-keeper.md)
 - [K15: clients waited for a new leader's whole refill](clients-waited-for-a-gap-at-the-end.md)
@@ -266,18 +297,23 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [One bad bit in `erasures`, the head or the last entry refused `--full` too (BK17)](damage-that-no-full-copy-mended.md)
 - [Deletes with leases, or behind much history, were always refused (AP8, DK4, AP9, RE2)](deletes-that-were-always-refused.md)
 - [DK2: puts stayed refused after every record was deleted](deleting-freed-no-room.md)
+- [Enormous settings made nodes panic (TJ10)](enormous-settings-panicked.md)
 - [`erase` left values in the clear in files of 0.1.0 (UP1)](erase-and-files-of-v8.md)
 - [`erase` gave its all-clear at once on a trimmed log (BK12, DK6)](erase-never-had-a-slot.md)
+- [`erase` waited in silence on a nearly full disk (TE2)](erase-on-a-low-disk.md)
 - [`erase` overlooked a drained node that was away (UP13)](erase-overlooked-drained-nodes.md)
 - [Inherited erasures outlived an abandoned restore, and missed a repeated one (BK19, BK4)](erasures-outside-the-load.md)
 - [A write with a large answer failed, though it was applied (TB6)](examples-and-large-answers.md)
 - [The examples' watches and leases hung at a frozen keeper (TB12)](examples-at-a-frozen-keeper.md)
 - [The examples repeated an election's final answers (AP12 = US4)](examples-repeated-final-answers.md)
+- [Failed reads had an honest acceptor named for good (TG1)](failed-reads-named-an-honest-acceptor.md)
 - [CO2: a log of a few large transactions served nothing until every value was back](few-large-slots-were-recovered-whole.md)
 - [`--full --keep 0s` resumed an unfinished copy (BK5)](full-resumed-an-old-copy.md)
 - [Half-written packs were never pruned (BK6)](half-written-packs.md)
 - [Behind `etcd grpc-proxy`, a retry was applied twice (TB1)](ids-behind-grpc-proxy.md)
 - [A late retry overwrote a newer value (K112)](ids-forgotten-despite-room.md)
+- [K185: an import can be refused, and delays small writes (open)](imports-beside-the-one-queue.md)
+- [`apply` committed a higher `inherited_slots` (TJ2)](inherited-slots-could-be-raised.md)
 - [JSON that etcd takes was refused (RV4)](json-that-etcd-takes.md)
 - [An ended lease's keys stayed if its id was granted again (AP2, RV6, US2, RE1)](keys-outlived-their-lease.md)
 - [Damage in a nightly run cost the times before it (BK16)](later-damage-cost-earlier-times.md)
@@ -289,6 +325,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [The trail lacked Lock calls, and had calls that nobody made (US9)](locks-in-the-trail.md)
 - [A standby that refused puts listed no alarm (RV8)](no-alarm-at-a-standby.md)
 - [The alert was silent while calls went unrecorded (RV3)](no-alert-for-unrecorded-calls.md)
+- [K144: no keeper has room for the values (open)](no-keeper-with-room-for-the-values.md)
 - [AD2: on nearly full disks nobody could be revoked](no-revocation-on-full-disks.md)
 - [Observe skipped proclamations (AP11, US6)](observe-skipped-proclamations.md)
 - [One denied renewal ended a client's other leases (US5)](one-denied-renewal.md)
@@ -298,21 +335,34 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [Puts and locks succeeded after a Revoke that was given up (AP5)](puts-under-a-revoked-lease.md)
 - [In a healthy cluster, a client kept its reads out of the audit trail (BK14)](reads-left-out-of-the-trail.md)
 - [Reads never returned if disks filled during a large delete (LD1)](reads-waited-for-a-stalled-delete.md)
+- [A node in no shard was always ready (TJ4, TJ6)](ready-in-no-shard.md)
 - [`recover` took an old file's format and tuning (UP9, TC5)](recover-from-an-old-file.md)
+- [K148: `recover` holds a forged file in memory (open)](recover-holds-a-forged-file.md)
+- [`recover` and backups took an edit that was declined (TI4)](recover-took-a-declined-edit.md)
+- [`recover` took failed reads for missing shares (TG2, TG6)](recover-took-failed-reads-for-loss.md)
 - [`redeal` gave its all-clear while an acceptor was still leaving (VA1)](redeal-ended-before-a-move.md)
 - [A renewal from a second folder left nodes that could not start (TC2)](renewal-from-a-second-folder.md)
 - [A restored or recovered cluster used revisions again (DF2)](revisions-used-again.md)
+- [`cert accept` took certificates that were revoked (TJ7)](revoked-certificates-were-accepted.md)
+- [Seals pushed out quiet clients, and a restored trail hid its gaps (TK1, TK2)](seals-and-marks-in-a-full-trail.md)
 - [`status --json` said `serving` of a closed cluster (UP11)](serving-while-closed.md)
+- [The fix for clocks that go back trusted one clock, and missed small steps (TL1 to TL4)](setbacks-went-too-far.md)
 - [Behind `etcd grpc-proxy`, `blindlog-shard` was lost (TB2)](shards-behind-grpc-proxy.md)
 - [Slow JSON downloads held up all JSON calls of their name (AP10 = RV1)](slow-json-downloads.md)
 - [Status gave another shard's revision (TB10)](status-of-another-shard.md)
 - [Clocks that had been ahead shut out every UUIDv7 (K142)](the-gap-that-held-the-present.md)
+- [Behind the proxy, the Java example dropped `blindlog-shard` (TH6)](the-java-example-dropped-a-shard.md)
 - [`restore --prefix` failed on the largest record with a long key (BK22)](the-largest-record-with-a-long-key.md)
 - [K150: the lead went back to a capped keeper](the-lead-went-back-to-a-capped-keeper.md)
+- [The Node example lost the id of a call with metadata (TH2)](the-node-example-lost-its-id.md)
 - [The Python examples dropped their caller's metadata (TB3)](the-python-example-dropped-metadata.md)
 - [The Python example needed its first keeper (TB9)](the-python-example-needed-its-first-keeper.md)
+- [TG3: the scrub never found rot in a keeper's index](the-scrub-passed-over-the-index.md)
 - [DK5: the scrub never found rot under some pages](the-scrub-read-from-memory.md)
+- [A stalled large delete gave two answers at one revision](two-answers-in-a-stalled-delete.md)
 - [Two Locks of one lease that both failed kept the lock (TD1)](two-failed-locks.md)
 - [Two first backups with one key file each made a key (TC1)](two-first-backups-lost-a-key.md)
 - [An Unlock was applied twice, and a lock had two holders (AP3)](unlock-applied-twice.md)
+- [Calls were only counted although the cluster could write (K110)](unrecorded-beside-a-shard-that-writes.md)
+- [A keeper that was cut off kept its waiters and observers (TH8)](waiters-at-a-keeper-that-was-cut-off.md)
 - [Behind a proxy, a watch skipped events or was denied in silence (K113a, K113b)](watches-of-an-unknown-library.md)

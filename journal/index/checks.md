@@ -49,4 +49,8 @@
 - [cost-of-the-fixes](../cost-of-the-fixes.md): latency and CPU against 0acf3d4.
 - [final-checks](../final-checks.md): what the last full check found, two designs taken back, every mutant, and what was not run.
 - [a-shorter-check](../a-shorter-check.md): where its time went, skips, and expected failures that name their message.
+- [tests-changed-in-the-second-round](../tests-changed-in-the-second-round.md): an independent check of the tests that later fixes changed, and of the new expected failures.
+- [repeated-runs](../repeated-runs.md): how often the unsteady tests pass.
+- [loosened-checks](../loosened-checks.md): ten checks that were put back.
+- [contradictions-in-the-manual](../contradictions-in-the-manual.md): thirteen of them, and what is true.
 - [tests-changed-after-0.2.0](../tests-changed-after-0.2.0.md): an independent check of each test that a fix changed.

@@ -10,3 +10,4 @@
 
 **Test.** `TestAClusterThatWasPutBackFromImagesIsRefused`, `another_backup_changes_neither_the_count_nor_the_end_of_this_one`. **Cost.** Each run reads up to 200 revisions of each shard again, and an entry with changes grows by about 1 KB a shard. Notes are counted from `upgrade` on, in a row of 60 bytes for each backup.
 Images from the two seconds between a follower's notes show only by the landmark, so not once that is compacted.
+That is still open: `TestImagesAreNoticedThoughNoNoteWasCountedAndTheHistoryIsCompacted` is expected to fail.

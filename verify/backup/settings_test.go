@@ -134,3 +134,23 @@ func TestAnExpiredCopyGoesThoughAnUnfinishedOneHasFallenBehind(t *testing.T) {
 	v.backUp(s, "--keep=0s").succeeds(upToDate)
 	v.verify().succeeds("150 records")
 }
+
+// Open bug K115. A new cluster knows nothing by which to tell.
+func TestABackupThatWasPutBackIsNotRestoredIntoANewCluster(t *testing.T) {
+	t.Parallel()
+	s, v := startSite(t, cluster.Options{}), newVault(t)
+	older := v.place + ".older"
+	s.admit(0, 1)
+	v.backUp(s).succeeds(upToDate)
+	must(t, os.CopyFS(older, os.DirFS(v.place)))
+	s.admit(1, 2)
+	v.backUp(s).succeeds(upToDate)
+	must(t, errors.Join(os.RemoveAll(v.place), os.Rename(older, v.place)))
+	s.Stop()
+	restore := v.restore(startSite(t, cluster.Options{}))
+	<-restore.ended.Done()
+	if strings.Contains(restore.says(""), "Restored 10 records") {
+		t.Fatal("an older state of the backup was restored")
+	}
+	restore.fails("has been put back")
+}

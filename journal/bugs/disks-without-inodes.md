@@ -55,3 +55,5 @@ The limits of [a disk that something else has filled](reads-on-disks-that-others
 - A keeper cannot open its shard if its index was making a new tree at the moment when the last inode went, as with the last byte.
 - A user's disk quota, which `statvfs` does not show, is not counted.
 - A file system that reports inodes in use and none free, although it has no limit, would count as full.
+
+**Leads from an independent check,** none confirmed. With bytes and inodes both taken, each restart of a keeper cost 96 KiB of ballast, so that with eight shards reads stopped at the 22nd; before this fix they stopped at the 19th. On full XFS an acceptor's restart cost up to 252 KiB, and reads stopped at the 18th in one run, against the 34th before. A join that meets a full disk leaves its partial copy until the next start.

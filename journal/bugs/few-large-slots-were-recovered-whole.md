@@ -21,3 +21,5 @@ In four runs of four, the case served after 2.4 to 2.5 s and 60 to 64 MB.
 The model and the seeds ran on one build with [K136](a-site-and-one-more-acceptor.md#checks).
 
 **Cost.** Such a keeper's recovery takes a round trip more. It is whole a little later, since its values come by the refill, and that takes a pass over its index.
+
+The fuzzer's scene with values then no longer got any share with its fragments, which a test requires. Its uncommitted slots now include one with a value.

@@ -286,12 +286,14 @@ fn acceptor_with_a_past(id: AcceptorId) -> Node {
     node
 }
 
-/// It has taken a whole log, and then its trim point. The last slot is not known to be committed.
+/// It has taken a whole log, and then its trim point. The last slot with a value is not known to be
+/// committed, so its shares are fetched whole.
 fn acceptor_with_values(id: AcceptorId) -> Node {
     let (mut node, log) = (Node::start(Arc::new(MemoryDisk::new()), id).unwrap(), &LOG_WITH_VALUES);
     let shares = log.iter().map(|entry| fixture::dealer().deal_one(entry, id)).collect();
-    let trim = log.iter().rev().skip(1).find_map(store::trim_point).unwrap();
-    let watermarks = sign(watermarks(1, log.len() as u64 - 1, trim.0));
+    let committed = log.iter().rposition(|it| !it.values.is_empty()).unwrap();
+    let trim = log[..committed].iter().rev().find_map(store::trim_point).unwrap();
+    let watermarks = sign(watermarks(1, committed as u64, trim.0));
     node.ask(prepare(1));
     node.ask(Request::Accept(session(1), Accept { shares, ..accept(id, 1, 0..0) }));
     node.ask(Request::Accept(session(1), Accept { watermarks, ..accept(id, 1, 0..0) }));

@@ -76,3 +76,5 @@ With `STORY_SEED` from 1 to 8, between none and nine of the 268 scripts failed, 
 So a change that gives the scripts other luck may well fail a few. Each seed always takes the same course, so none is unsteady in `./check`.
 
 The tests of K33 and K34 offer a fixed load that a crowded machine cannot carry, and the first failed so again in a full check. Both now run on cores of their own, and are otherwise unchanged.
+
+`providers_learn_nothing_from_what_standbys_spread` failed once in a full check, since a machine that had just joined had been sent no directory yet. That takes another link than its shares. The audit now waits for it, and still fails if none comes.

@@ -11,3 +11,4 @@
 **Test.** `what_shares_depend_on_is_fixed_and_the_layout_must_be_sound`.
 
 **TL10.** A second check restarted the keepers with the refused file, with the same result. A keeper now goes by the committed number once it knows one: `a_higher_inherited_slot_is_refused_and_stops_no_keeper`.
+A keeper that has stored no configuration yet can only go by its file. The test first waited for too little, and met that case.

@@ -17,7 +17,7 @@ use keeper_server::site_key::KeyFiles;
 use membership::Directory;
 use paxos::{KeyCheck, Request, Share, SiteKeys, Tag};
 
-use crate::stage::{CLIENT_PREFIX, Stage};
+use crate::stage::{CLIENT_PREFIX, Stage, eventually};
 use crate::tap::Recording;
 use crate::values::opened_values;
 use crate::values::{self, Heap, referred_values};
@@ -61,6 +61,10 @@ pub struct Evidence {
 
 impl Evidence {
     pub fn gather(stage: &Stage, twin: String) -> Self {
+        // It has a link of its own, so a new machine may vote before it has one.
+        eventually("every machine to be sent the directory", || {
+            stage.taps.iter().all(|tap| !tap.recording().directories.is_empty())
+        });
         let cluster = stage.cluster();
         let path = keeper_server::site_key::first_path(&cluster);
         let keyless_dealer = Dealer::new(cluster.sharing, cluster.quorums());

@@ -122,12 +122,14 @@ fn a_higher_inherited_slot_is_refused_and_stops_no_keeper() {
     site.etcdctl("put k v").unwrap();
     for keeper in ["a1", "a2", "b1"] {
         let stored = site.path(&format!("data/keeper-{keeper}/directory"));
-        eventually("the committed configuration to be stored", || stored.exists());
+        let has_nodes = |bytes: Vec<u8>| String::from_utf8_lossy(&bytes).contains("[[node]]");
+        eventually("a stored configuration", || std::fs::read(&stored).is_ok_and(has_nodes));
     }
     let raised = site.config().replacen("\nversion =", "\ninherited_slots = 1000\nversion =", 1);
     std::fs::write(site.path("cluster.toml"), raised).unwrap();
     assert_refused(site.run("apply"), "is fixed");
     dev.stop(rustix::process::Signal::TERM);
-    let _dev = site.dev("");
-    assert_eq!(site.etcdctl("get k").unwrap(), "k\nv\n");
+    let cluster = config::Cluster::load(site.path("cluster.toml")).unwrap();
+    let _nodes = Vec::from_iter(cluster.nodes().iter().map(|it| site.serve(&it.name)));
+    eventually("a read", || site.etcdctl("get k").is_ok_and(|it| it == "k\nv\n"));
 }

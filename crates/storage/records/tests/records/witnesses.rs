@@ -20,7 +20,7 @@ fn send(rig: &mut Rig, requests: Vec<(&str, Request)>) -> usize {
     let book = recorder.book(Who { client: "ward".into(), key_id: 1 });
     let (mut commands, mut calls) = (Vec::new(), Vec::new());
     for (key, request) in requests {
-        let keys = [bytes(key)];
+        let keys = Vec::from_iter(key.split(',').map(bytes));
         let mut entry = book.begin(&Call::default().touching(Action::Write, &keys));
         let (witness, mut command) = (entry.witness("keeper"), Vec::new());
         witness.encode(&mut command);
@@ -93,7 +93,8 @@ fn the_events_of_deletes_are_made_into_pages_on_a_full_disk() {
 #[test]
 fn one_large_event_is_worth_a_page_on_a_full_disk() {
     let mut rig = Rig::new(FOREVER);
-    for (key, would_shrink) in [("a".to_owned(), false), ("b".repeat(2000), true)] {
+    let many = Vec::from_iter((0..500).map(|it| format!("b{it}"))).join(",");
+    for (key, would_shrink) in [("a".to_owned(), false), (many, true)] {
         send(&mut rig, vec![(&key, put(&key, 0))]);
         rig.commit();
         let view = rig.reader.snapshot();

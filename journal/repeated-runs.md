@@ -78,3 +78,8 @@ So a change that gives the scripts other luck may well fail a few. Each seed alw
 The tests of K33 and K34 offer a fixed load that a crowded machine cannot carry, and the first failed so again in a full check. Both now run on cores of their own, and are otherwise unchanged.
 
 `providers_learn_nothing_from_what_standbys_spread` failed once in a full check, since a machine that had just joined had been sent no directory yet. That takes another link than its shares. The audit now waits for it, and still fails if none comes.
+
+K174's test missed its 3 s once in a full check, by 0.17 s. With two copies at once on the 32 cores it failed two runs of four, on 4e48fbc8 and on the later build alike, in any of its faults.
+So it suffers from whatever runs beside it, even on other cores. It now has the machine to itself, and is otherwise unchanged. The product's margin is as thin as before.
+
+`AQuotaThatIsNotAppliedStopsNoPut` once killed its keepers before they had stored their first configuration. It now waits for that.

@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"errors"
+	"os"
 	"regexp"
 	"strings"
 	"testing"
@@ -20,6 +21,15 @@ func TestAQuotaThatIsNotAppliedStopsNoPut(t *testing.T) {
 	client := d.client(d.admin)
 	d.check(d.ledger(3).writeAll(client, time.Minute))
 	for _, machines := range [][]string{allKeepers, {"acceptor-1", "acceptor-3", "acceptor-5"}} {
+		// A node that has stored no configuration yet has only its file to go by.
+		for _, name := range machines {
+			if !d.within(cluster.Patience, func() bool {
+				stored, _ := os.ReadFile(d.folder(name, "data/"+name+"/directory"))
+				return strings.Contains(string(stored), "[[node]]")
+			}) {
+				t.Fatalf("%s has stored no configuration", name)
+			}
+		}
 		d.kill(machines...)
 		for _, name := range machines {
 			d.editFile(d.folder(name, "cluster.toml"), func(text string) string {

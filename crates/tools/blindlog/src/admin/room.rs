@@ -72,9 +72,8 @@ fn shortage(answer: &Answer, wanted: &[Shard], surveys: &[Survey]) -> Option<Str
         let held_bytes = answer.about(table.id).and_then(|it| it["disk_bytes"].as_u64());
         let held_bytes = held_bytes.unwrap_or(0);
         if lists(table, node) {
-            let live_bytes = survey.leader().map_or(0, |(_, leader)| leader.live_bytes);
             needed_bytes +=
-                stored_bytes(live_bytes, node, survey.cluster).saturating_sub(held_bytes);
+                stored_bytes(survey.live_bytes(), node, survey.cluster).saturating_sub(held_bytes);
         } else {
             room_bytes = room_bytes.saturating_add(held_bytes);
         }

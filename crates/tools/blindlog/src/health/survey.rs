@@ -89,6 +89,14 @@ impl<'a> Survey<'a> {
         claimants.max_by_key(|(_, status)| status.ballot)
     }
 
+    /// As the leader says. Without one, the most that any keeper holds.
+    pub fn live_bytes(&self) -> u64 {
+        match self.leader() {
+            Some((_, leader)) => leader.live_bytes,
+            None => self.keepers().map(|(_, it)| it.live_bytes).max().unwrap_or(0),
+        }
+    }
+
     /// As the leader says.
     pub fn history(&self) -> Option<records::History> {
         serde_json::from_value(self.leaders_history()?).ok()

@@ -83,6 +83,23 @@ fn no_declaration_is_suggested_once_the_budget_is_spent_elsewhere() {
 }
 
 #[test]
+fn a_shard_whose_leader_has_just_died_is_not_taken_for_empty() {
+    let cluster = cluster(1);
+    let live_bytes = |leader_answers: bool| {
+        let census = census(&cluster, |answers| {
+            for (answer, bytes) in answers.iter_mut().zip([500, 0, 700]) {
+                answer["live_bytes"] = json!(bytes);
+            }
+            if !leader_answers {
+                answers[0] = Value::Null;
+            }
+        });
+        Survey::of(&census, cluster.shard(ShardId(0))).live_bytes()
+    };
+    assert_eq!((live_bytes(true), live_bytes(false)), (500, 700));
+}
+
+#[test]
 fn only_a_serving_leader_can_say_that_a_silent_node_is_not_in_use() {
     let cluster = cluster(1);
     let may_use = |silent: usize, change: &dyn Fn(&mut Value)| {

@@ -75,6 +75,26 @@ func TestACrashExcusesNoReadBeforeOneThatItKept(t *testing.T) {
 	}
 }
 
+func TestACrashExcusesNoReadThatHadTimeToBeSaved(t *testing.T) {
+	for every, verdict := range map[time.Duration]string{
+		100 * time.Millisecond: accepted,
+		time.Second:            "then saved puts",
+		2 * time.Second:        accepted,
+	} {
+		operations := inTurn(read(1))
+		trail := Trail{Starts: map[int][]time.Duration{0: {time.Minute}}, Until: time.Hour}
+		for revision := int64(2); revision < 20; revision++ {
+			saved := put(1, revision)
+			saved.Sent, saved.Returned = time.Duration(revision)*every-1, time.Duration(revision)*every
+			operations = append(operations, saved)
+			trail.Accesses = append(trail.Accesses, Access{IsPut: true, Revision: revision})
+		}
+		if err := CheckTrail(operations, trail); !strings.Contains(fmt.Sprint(err), verdict) {
+			t.Errorf("with a put every %v, the verdict is %v", every, err)
+		}
+	}
+}
+
 func TestACrashExcusesOnlyTheEarlierOfEqualReads(t *testing.T) {
 	operations, look := inTurn(read(2), read(2), read(2)), Access{Revision: 2}
 	trail := Trail{Accesses: []Access{look, look}, Starts: map[int][]time.Duration{0: {7}}, Until: time.Hour}

@@ -11,6 +11,13 @@ import (
 // AllKeys is the Key of an access to a whole folder.
 const AllKeys = -1
 
+const (
+	// A read reaches the trail within five seconds, while its server can write. The rest is slack.
+	readsReachTheTrail = 8 * time.Second
+	// A server that saved no put for this long may have been unable to.
+	writingPauseMax = time.Second
+)
+
 // Access is a put or a plain read that succeeded, as the trail has it.
 type Access struct {
 	Server, Folder, Key int
@@ -64,6 +71,7 @@ func CheckTrail(operations []Operation, trail Trail) error {
 	type run struct{ server, number int }
 	owed := map[Access]int{}
 	firstLost, lastKept := map[run]Operation{}, map[run]Operation{}
+	saves := map[run][]time.Duration{}
 	for _, o := range operations {
 		if o.Outcome != Answered || o.Returned > trail.Until {
 			continue
@@ -77,6 +85,9 @@ func CheckTrail(operations []Operation, trail Trail) error {
 			anywhere.Server = 0
 			if access.IsPut && recorded[access] == 0 && !(trail.HasResends && atAnyServer[anywhere]) {
 				return fmt.Errorf("the trail lacks the saved write %v", o)
+			}
+			if access.IsPut && sentIn == returnedIn && recorded[access] > 0 {
+				saves[during] = append(saves[during], o.Returned)
 			}
 			// Equal reads cannot be told apart, so if only some are there, none counts as lost or kept.
 			switch lost, hasLost := firstLost[during]; {
@@ -97,8 +108,24 @@ func CheckTrail(operations []Operation, trail Trail) error {
 		if kept := lastKept[during]; kept.Sent > lost.Returned {
 			return fmt.Errorf("the trail lacks %v, but has the later %v", lost, kept)
 		}
+		if long := longestWriting(saves[during], lost.Returned); long > readsReachTheTrail {
+			return fmt.Errorf("the trail lacks %v, though its server then saved puts for %v", lost, long)
+		}
 	}
 	return nil
+}
+
+// longestWriting is the longest stretch of saves after `since` that has no pause.
+func longestWriting(saves []time.Duration, since time.Duration) (longest time.Duration) {
+	slices.Sort(saves)
+	first, _ := slices.BinarySearch(saves, since)
+	for i := first; i < len(saves); i++ {
+		if i > first && saves[i]-saves[i-1] > writingPauseMax {
+			first = i
+		}
+		longest = max(longest, saves[i]-saves[first])
+	}
+	return longest
 }
 
 // accesses are those that the request made, or would have made if it succeeded.

@@ -5,6 +5,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -45,14 +46,14 @@ func run(options trial.Options) (restarts []restart, err error) {
 		for _, acceptor := range t.Acceptors() {
 			restarts = append(restarts, restartOne(t, acceptor, syscall.SIGTERM))
 		}
-		requireEveryAnswer(t)
+		requireOutcomes(t, history.Answered)
 	})
 	return restarts, err
 }
 
-func requireEveryAnswer(t *trial.Trial) {
+func requireOutcomes(t *trial.Trial, allowed ...history.Outcome) {
 	for _, o := range t.Load.History() {
-		t.Require(o.Outcome == history.Answered, "a client noticed: %v", o)
+		t.Require(slices.Contains(allowed, o.Outcome), "a client noticed: %v", o)
 	}
 }
 

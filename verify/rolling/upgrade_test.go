@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"blindlog/verify/cluster"
+	"blindlog/verify/history"
 	"blindlog/verify/leased"
 	"blindlog/verify/load"
 	"blindlog/verify/trial"
@@ -23,18 +24,24 @@ func TestNoClientNoticesAnUpgradeOrARollback(test *testing.T) {
 	if *next == "" {
 		test.Skip("run scripts/rolling-upgrade")
 	}
-	for _, shards := range []int{0, 3} {
-		test.Run(fmt.Sprint(max(shards, 1), " shards"), func(test *testing.T) {
-			test.Setenv("BLINDLOG_BIN", cluster.Binary())
-			// A repeated answer needs the records that it names. This keeps those of a few seconds.
-			tuning := map[string]any{"history_bytes": "32MiB"}
-			options := trial.Options{WAN: true, Roaming: true, Shards: shards, Tuning: tuning, Load: load.Options{Teams: 15, IDs: true}}
-			report, err := trial.Run(options, leased.Beside(upgradeAfterARollback))
-			test.Logf("%+v", report)
-			if err != nil {
-				test.Fatal(err)
-			}
-		})
+	// A repeated answer needs the records that it names. 32 MiB keeps those of a few seconds.
+	// With 256 KiB the history overtakes retries and watchers, so a retry may learn only that it was carried out.
+	for kept, outcomes := range map[string][]history.Outcome{"32MiB": {history.Answered}, "256KiB": {history.Answered, history.Done}} {
+		for _, shards := range []int{0, 3} {
+			test.Run(fmt.Sprint(max(shards, 1), " shards, ", kept, " of history"), func(test *testing.T) {
+				test.Setenv("BLINDLOG_BIN", cluster.Binary())
+				tuning := map[string]any{"history_bytes": kept}
+				options := trial.Options{WAN: true, Roaming: true, Shards: shards, Tuning: tuning, Load: load.Options{Teams: 15, IDs: true}}
+				report, err := trial.Run(options, leased.Beside(func(t *trial.Trial) {
+					upgradeAfterARollback(t)
+					requireOutcomes(t, outcomes...)
+				}))
+				test.Logf("%+v", report)
+				if err != nil {
+					test.Fatal(err)
+				}
+			})
+		}
 	}
 }
 
@@ -66,7 +73,6 @@ func upgradeAfterARollback(t *trial.Trial) {
 	t.Revive(cluster.Nodes{standby})
 	t.Must(t.AwaitHealthy())
 	killLeader(t)
-	requireEveryAnswer(t)
 }
 
 // roll restarts the nodes with that program in a random order, and kills the leader midway.

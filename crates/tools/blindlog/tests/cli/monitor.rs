@@ -1,5 +1,5 @@
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::process::Command;
 
 use rustix::process::{Signal, kill_process};
@@ -96,6 +96,21 @@ fn a_keeper_that_is_stopping_is_not_ready() {
     eventually("every keeper to answer", || site.etcdctl("endpoint health").is_ok());
     kill_process(site.pid("keeper-a1"), Signal::TERM).unwrap();
     eventually("it to say so", || get(&site, KEEPERS[0], "/ready") == (503, "stopping\n".into()));
+}
+
+#[test]
+fn a_node_serves_without_its_monitor_port_and_takes_it_once_it_is_free() {
+    let site = Site::new();
+    let _dev = site.dev("");
+    let address = ("127.0.0.1", site.base_port + ACCEPTOR_1);
+    kill(&site, &["acceptor-1", "acceptor-2", "acceptor-3"]);
+    eventually("the port to be free", || TcpListener::bind(address).is_ok());
+    let occupant = TcpListener::bind(address).unwrap();
+    let _acceptor = site.serve("acceptor-1");
+    eventually("it to make up the quorum", || site.etcdctl("put patient/ada well").is_ok());
+    drop(occupant);
+    eventually("it to take the port", || TcpStream::connect(address).is_ok());
+    assert_eq!(get(&site, ACCEPTOR_1, "/health").0, 200);
 }
 
 #[test]

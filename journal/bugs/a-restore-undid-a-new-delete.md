@@ -1,4 +1,4 @@
-# `restore --prefix` undid a delete that was made meanwhile (TI6)
+# `restore --prefix` undid a delete that was made meanwhile (TI6, TL6)
 
 **Who found it.** An independent check of the operator's tools.
 
@@ -10,4 +10,15 @@
 
 **Test.** `TestAWriteStopsARestoreOfItsKeyAndStays`.
 
-**What is still open (TL6).** If the history is compacted past that delete meanwhile, no trace of the key is left, and the restore goes on. To fail at every Compact instead could keep a long restore from ever ending on a short history. `a_delete_that_was_compacted_fails_a_restores_comparison` is expected to fail.
+## With a Compact (TL6)
+
+**Who found it.** An independent check of that fix.
+
+**How it showed.** The history was compacted past the client's delete, no trace of the key was left, and the restore went on.
+
+**Fix.** The comparison fails once the history no longer reaches its revision. That alone would stop every restore that outlasts the history, so the restore also watches the deletes under its prefix,
+and names the revision that it has heard of. If a Compact overtakes that, it catches up and tries again. If its watch is compacted too, it stops.
+
+**Tests.** `a_delete_that_was_compacted_fails_a_restores_comparison`, `TestACompactNeitherHidesADeleteFromARestoreNorStopsIt`.
+
+**Cost.** A watch in each shard, and 16 bytes for each key that is deleted under the prefix meanwhile.

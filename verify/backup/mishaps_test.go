@@ -150,9 +150,15 @@ func TestAClusterThatWasPutBackFromImagesIsRefused(t *testing.T) {
 		fresh.backUp(s).succeeds(upToDate)
 	}
 	v.backUp(s).fails("choose another place")
-	revision := s.do(put("patient/0/0", 10))
-	call(t, func(ctx context.Context) (*clientv3.CompactResponse, error) { return s.client.Compact(ctx, revision) })
+	s.compactAfterAPut()
 	other.backUp(s).fails("choose another place")
+}
+
+func (s site) compactAfterAPut() {
+	revision := s.do(put("other", 10))
+	call(s.t, func(ctx context.Context) (*clientv3.CompactResponse, error) {
+		return s.client.Compact(ctx, revision, clientv3.WithCompactPhysical())
+	})
 }
 
 func TestABackupThatWasPutBackOrSwappedIsNotRestored(t *testing.T) {
@@ -308,6 +314,32 @@ func TestAWriteStopsARestoreOfItsKeyAndStays(t *testing.T) {
 	if len(s.records("patient/1/1")) > 0 {
 		t.Fatal("the restore has undone a delete")
 	}
+}
+
+// TL6
+func TestACompactNeitherHidesADeleteFromARestoreNorStopsIt(t *testing.T) {
+	t.Parallel()
+	s, v := startSite(t, cluster.Options{}), newVault(t)
+	s.admit(0, 3)
+	right := s.records("patient/")
+	v.backUp(s).succeeds(upToDate)
+	s.do(put("patient/0/0", 10), clientv3.OpDelete("patient/1/", clientv3.WithPrefix()))
+	restore, sayYes := v.restoreUpToItsQuestion(s)
+	s.do(put("patient/1/1", 20))
+	s.do(clientv3.OpDelete("patient/1/1"))
+	s.compactAfterAPut()
+	sayYes()
+	restore.fails("run it again")
+	if len(s.records("patient/1/1")) > 0 {
+		t.Fatal("the restore has undone a delete")
+	}
+
+	restore, sayYes = v.restoreUpToItsQuestion(s)
+	s.do(put("other", 20))
+	s.compactAfterAPut()
+	sayYes()
+	restore.succeeds("Restored")
+	requireSame(t, s.records("patient/"), right, false)
 }
 
 func (v vault) restoreUpToItsQuestion(s site) (restore *job, sayYes func()) {

@@ -106,6 +106,10 @@ impl<V: View> Reading<'_, V> {
         if compare.erasures_below != 0 && Queue::load(self.view)?.begun >= compare.erasures_below {
             return Ok(false);
         }
+        // A Compact may have removed every trace of a later delete.
+        if compare.unchanged_since != 0 && compare.unchanged_since < self.counters.compacted {
+            return Ok(false);
+        }
         if compare.unchanged_since != 0
             && let Some(last) =
                 Latest::load(self.view, &compare.key)?.and_then(|it| it.trail.newest())

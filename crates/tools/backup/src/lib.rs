@@ -19,6 +19,7 @@ mod archive;
 mod chain;
 mod clock;
 mod configuration;
+mod deletions;
 mod entry;
 mod erasures;
 mod follower;

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use config::{Cluster, TxnLimits};
 use etcd_proto::compare::{CompareTarget, TargetUnion};
@@ -19,6 +19,7 @@ use tokio::sync::Mutex;
 use transfer::{Erasures, KeyValue, Leases, Source, one_by_one};
 
 use crate::Plan;
+use crate::deletions::Deletions;
 use crate::erasures::Destination;
 use crate::selection::fingerprint;
 
@@ -29,6 +30,10 @@ const LEASE_TTL_MIN: i64 = 60;
 /// For one whose TTL the backup lacks. Any shorter guess could delete the restored records too soon.
 const LEASE_TTL_UNKNOWN: i64 = 9_000_000_000;
 const TRANSACTIONS_AT_ONCE: usize = 8;
+/// How often a Compact or an erasure may overtake one transaction.
+const TRIES_MAX: usize = 100;
+const CONFLICT: &str = "a client has written under the prefix meanwhile. Its write was kept, and \
+                        the restore is unfinished; run it again";
 
 pub struct Reversal {
     plan: Plan,
@@ -39,7 +44,7 @@ pub struct Reversal {
     destination: Mutex<Destination>,
     limits: TxnLimits,
     /// By shard, from before the present records were read.
-    revisions: Vec<i64>,
+    deletions: Vec<Deletions>,
     /// Each key with its present revision, or 0 if it is absent.
     to_put: HashMap<Bytes, i64>,
     to_delete: Vec<(Bytes, i64)>,
@@ -64,7 +69,8 @@ impl Reversal {
         let destination =
             plan.destination.clone().context("the plan lacks the cluster's erasures")?;
         let (shard_map, cluster) = (destination.shard_map.clone(), Source::of_cluster(cluster)?);
-        let revisions = try_join_all(destination.shards.iter().map(Source::revision)).await?;
+        let watch = |shard: &Source| Deletions::from_now(shard.clone(), prefix.clone());
+        let deletions = try_join_all(destination.shards.iter().map(watch)).await?;
         let destination = Mutex::new(destination);
         // A slice would keep its whole pack or response in memory.
         let summary = |it: KeyValue| {
@@ -94,7 +100,7 @@ impl Reversal {
             shard_map,
             destination,
             limits,
-            revisions,
+            deletions,
             to_put,
             to_delete,
             leases,
@@ -161,23 +167,31 @@ impl Reversal {
     async fn commit(&self, edits: Vec<Edit>) -> Result<()> {
         self.cluster.grant(edits.iter().filter_map(|it| it.lease).collect()).await?;
         let shard = self.shard_map.shard_of(&edits[0].key);
-        let compare =
-            edits.iter().map(|it| it.comparison(self.revisions[usize::from(shard.0)])).collect();
-        let operation = |edit: Edit| RequestOp { request: Some(edit.into_request()) };
-        let success = edits.into_iter().map(operation).collect();
-        let mut txn = TxnRequest { compare, success, failure: Vec::new() };
-        loop {
-            let begun = self.destination.lock().await.erasures.begun_in(shard.0.into());
-            ensure!(
-                std::mem::replace(&mut txn.compare[0].erasures_below, begun + 1) != begun + 1,
-                "a client has written under the prefix meanwhile. Its write was kept, and the \
-                 restore is unfinished; run it again"
-            );
-            if self.cluster.transact(shard, txn.clone()).await? {
-                return Ok(());
+        let deletions = &self.deletions[usize::from(shard.0)];
+        let begun = async || self.destination.lock().await.erasures.begun_in(shard.0.into());
+        for _ in 0..TRIES_MAX {
+            let absent = edits.iter().filter(|it| it.present_revision == 0).map(|it| &it.key);
+            let (revision, erasures) = (deletions.spare(absent), begun().await);
+            if let Some(revision) = revision {
+                let mut compare = Vec::from_iter(edits.iter().map(|it| it.comparison(revision)));
+                compare[0].erasures_below = erasures + 1;
+                let success = edits.iter().map(Edit::operation).collect();
+                let txn = TxnRequest { compare, success, failure: Vec::new() };
+                if self.cluster.transact(shard, txn).await? {
+                    return Ok(());
+                }
             }
             self.check_erasures().await?;
+            let revision = revision.context(CONFLICT)?;
+            ensure!(
+                begun().await != erasures || deletions.catch_up_if_compacted(revision).await?,
+                CONFLICT
+            );
         }
+        bail!(
+            "the cluster drops its history too soon to show whether a client has written under the \
+             prefix. The restore is unfinished; raise history_bytes, and run it again"
+        )
     }
 
     /// Fails if one has begun that has any key in common with the prefix.
@@ -220,14 +234,14 @@ impl Edit {
         }
     }
 
-    fn into_request(self) -> Request {
-        let Self { key, value, lease, .. } = self;
-        let lease = lease.unwrap_or_default().0;
-        match value {
+    fn operation(&self) -> RequestOp {
+        let (key, lease) = (self.key.clone(), self.lease.unwrap_or_default().0);
+        let request = match self.value.clone() {
             Some(value) => {
                 Request::RequestPut(PutRequest { key, value, lease, ..Default::default() })
             }
             None => Request::RequestDeleteRange(DeleteRangeRequest { key, ..Default::default() }),
-        }
+        };
+        RequestOp { request: Some(request) }
     }
 }

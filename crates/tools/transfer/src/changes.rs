@@ -11,7 +11,7 @@ use anyhow::{Result, ensure};
 use etcd_proto::watch_client::WatchClient;
 use etcd_proto::watch_request::RequestUnion;
 use etcd_proto::{WatchCreateRequest, WatchRequest, WatchResponse};
-use futures_util::future::{ready, try_join_all};
+use futures_util::future::try_join_all;
 use futures_util::{Stream, StreamExt, stream};
 use records::Rejection;
 use tokio::time::timeout;
@@ -148,6 +148,25 @@ impl Source {
         })
     }
 
+    /// Returns the first response, and the others. `later` gives the requests that follow `create`.
+    pub(crate) async fn watch<Later: Stream<Item = RequestUnion> + Send + 'static>(
+        &self,
+        create: WatchCreateRequest,
+        later: impl Fn() -> Later,
+    ) -> Result<(WatchResponse, Streaming<WatchResponse>)> {
+        let open = |channel| {
+            let requests =
+                stream::iter([RequestUnion::CreateRequest(create.clone())]).chain(later());
+            let requests = requests.map(|it| WatchRequest { request_union: Some(it) });
+            let mut client = WatchClient::new(channel).max_decoding_message_size(usize::MAX);
+            async move {
+                let mut responses = client.watch(self.request(requests)).await?.into_inner();
+                Ok((receive(&mut responses).await?, responses))
+            }
+        };
+        self.endpoints.call(open).await
+    }
+
     /// The changes after one revision and up to another. It ends early once it has `bytes_max`.
     pub(crate) async fn span(&self, after: i64, last: i64, bytes_max: usize) -> Result<Vec<Batch>> {
         let mut watch = Watch::between(self, after, last);
@@ -192,7 +211,7 @@ impl<'a> Watch<'a> {
                     anyhow::bail!("{}", status.message())
                 }
                 Ok(Err(status)) if status.code() == tonic::Code::OutOfRange => {
-                    self.source.header(ZERO, self.reached).await?;
+                    self.source.check_kept(self.reached).await?;
                     self.responses = None;
                 }
                 // If that was for good, opening it again says so.
@@ -201,7 +220,7 @@ impl<'a> Watch<'a> {
         };
         // etcd lets a watch start at the compacted revision, and leaves out its deletes.
         if std::mem::take(&mut self.began_behind) && self.last.is_none() {
-            self.source.header(ZERO, self.reached).await?;
+            self.source.check_kept(self.reached).await?;
         }
         let changes = Vec::from_iter(events.into_iter().map(|event| event.kv.unwrap_or_default()));
         for revision in changes.chunk_by(|a, b| a.mod_revision == b.mod_revision) {
@@ -214,7 +233,7 @@ impl<'a> Watch<'a> {
 
     async fn open(&mut self) -> Result<()> {
         if self.last.is_none() {
-            self.source.header(ZERO, self.reached).await?;
+            self.source.check_kept(self.reached).await?;
         }
         let start_revision = self.reached + 1;
         let create = WatchCreateRequest {
@@ -224,25 +243,17 @@ impl<'a> Watch<'a> {
             last_revision: self.last.unwrap_or(0),
             ..Default::default()
         };
-        let create = WatchRequest { request_union: Some(RequestUnion::CreateRequest(create)) };
-        let source = self.source;
-        let open = |channel| {
-            let requests = stream::once(ready(create.clone())).chain(stream::pending());
-            let mut client = WatchClient::new(channel).max_decoding_message_size(usize::MAX);
-            async move {
-                let mut responses = client.watch(source.request(requests)).await?.into_inner();
-                Ok((receive(&mut responses).await?, responses))
-            }
-        };
         let asked = Instant::now();
-        let (created, responses) = source.endpoints.call(open).await?;
+        let (created, responses) = self.source.watch(create, stream::pending).await?;
         self.began_behind = created.header.is_none_or(|it| it.revision >= start_revision);
         self.responses = Some((responses, (asked, Instant::now())));
         Ok(())
     }
 }
 
-async fn receive(responses: &mut Streaming<WatchResponse>) -> Result<WatchResponse, Status> {
+pub(crate) async fn receive(
+    responses: &mut Streaming<WatchResponse>,
+) -> Result<WatchResponse, Status> {
     match responses.message().await? {
         None => Err(Status::unavailable("the watch ended")),
         Some(it)

@@ -8,6 +8,7 @@
 
 mod account;
 mod changes;
+mod deletes;
 mod endpoints;
 mod erasures;
 mod landmark;

@@ -98,6 +98,11 @@ impl Source {
         Ok(self.header(ZERO, 0).await?.revision)
     }
 
+    /// Fails unless the source can still be read at `revision`, and so has every later change.
+    pub async fn check_kept(&self, revision: i64) -> Result<()> {
+        self.header(ZERO, revision).await.map(drop)
+    }
+
     /// The first that can be read.
     pub async fn oldest_revision(&self) -> Result<i64> {
         let (newest, mut distance) = (self.revision().await?, 1);

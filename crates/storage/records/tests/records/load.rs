@@ -247,9 +247,8 @@ fn a_store_is_not_loaded_while_a_client_holds_a_lease() {
     assert!(take(&mut rig, 2, begin(1)) == Err(Rejection::NotEmpty));
 }
 
-/// Open bug TL6.
+/// TL6
 #[test]
-#[should_panic(expected = "the delete went unnoticed")]
 fn a_delete_that_was_compacted_fails_a_restores_comparison() {
     let mut rig = Rig::new(FOREVER);
     rig.write_all([put("other", "")]);

@@ -1,0 +1,66 @@
+//! [`Deletions`] tells a restore which absent keys clients have put and deleted since it began.
+//!
+//! A comparison finds such a delete only while the shard's history has it. So the restore watches
+//! for them, and asks the history only about the revisions that it has not heard of yet.
+
+use std::collections::HashSet;
+use std::pin::pin;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use futures_util::StreamExt;
+use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
+use transfer::{Source, is_compacted};
+
+use crate::selection::{Fingerprint, fingerprint};
+
+/// Of one shard, under one prefix.
+pub struct Deletions {
+    source: Source,
+    heard: watch::Receiver<Heard>,
+    _watching: AbortOnDropHandle<()>,
+}
+
+struct Heard {
+    keys: HashSet<Fingerprint>,
+    revision: i64,
+}
+
+impl Deletions {
+    pub async fn from_now(source: Source, prefix: Bytes) -> Result<Self> {
+        let revision = source.revision().await?;
+        let deletes = source.clone().deletes_under(prefix, revision);
+        let (news, heard) = watch::channel(Heard { keys: HashSet::new(), revision });
+        let watching = tokio::spawn(async move {
+            let mut deletes = pin!(deletes);
+            while let Some(Ok((keys, revision))) = deletes.next().await {
+                news.send_modify(|it| {
+                    it.keys.extend(keys.iter().map(|key| fingerprint(key)));
+                    it.revision = revision;
+                });
+            }
+        });
+        Ok(Self { source, heard, _watching: AbortOnDropHandle::new(watching) })
+    }
+
+    /// The revision up to which none of `keys` has been deleted, or `None` if one has.
+    pub fn spare<'a>(&self, mut keys: impl Iterator<Item = &'a Bytes>) -> Option<i64> {
+        let heard = self.heard.borrow();
+        keys.all(|key| !heard.keys.contains(&fingerprint(key))).then_some(heard.revision)
+    }
+
+    /// If the history no longer reaches back to `revision`, it catches up and returns true.
+    pub async fn catch_up_if_compacted(&self, revision: i64) -> Result<bool> {
+        match self.source.check_kept(revision).await {
+            Err(error) if is_compacted(&error) => {}
+            kept => return kept.map(|()| false),
+        }
+        let present = self.source.revision().await?;
+        self.heard.clone().wait_for(|it| it.revision >= present).await.ok().context(
+            "the cluster has dropped history that may show a client's delete under the prefix. The \
+             restore is unfinished; run it again",
+        )?;
+        Ok(true)
+    }
+}

@@ -24,7 +24,7 @@ pub use authority::{Authority, LIFETIME};
 pub use profile::{LOOPBACK, lacks_a_host, with_new_hosts};
 pub use requests::{accept, is_requested, request};
 pub use summary::Summary;
-pub use trusted::{has_outside_authority, issuing_authority};
+pub use trusted::{authorities_for_openssl, has_outside_authority, issuing_authority};
 pub use trusted::{retire_earlier_authorities, trust_outside_authority};
 
 use crate::cert_identity::{CertIdentity, key_id};
@@ -150,11 +150,12 @@ pub fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
 }
 
 fn to_pem(certificates: &[CertificateDer]) -> String {
+    certificates.iter().map(|der| pem_block("CERTIFICATE", der.to_vec())).collect()
+}
+
+fn pem_block(label: &str, der: Vec<u8>) -> String {
     let style = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
-    let encode = |der: &CertificateDer| {
-        pem::encode_config(&pem::Pem::new("CERTIFICATE", der.to_vec()), style)
-    };
-    certificates.iter().map(encode).collect()
+    pem::encode_config(&pem::Pem::new(label, der), style)
 }
 
 /// Replaces a file so that a reader, or a power cut, finds all of the old text or all of the new.

@@ -7,7 +7,7 @@ use config::Cluster;
 use rustls::pki_types::CertificateDer;
 
 use super::{AUTHORITY, certificate_path, key_path, read_certificates};
-use super::{requests, summary, to_pem, write_whole};
+use super::{pem_block, requests, summary, to_pem, write_whole};
 use crate::{Error, Result};
 
 /// Lets the first authority in `file` take over, without its key. Earlier ones stay trusted.
@@ -33,6 +33,19 @@ pub fn has_outside_authority(cluster: &Cluster) -> bool {
 
 pub fn issuing_authority(cluster: &Cluster) -> Result<summary::AuthorityId> {
     summary::AuthorityId::of(&last(cluster)?)
+}
+
+/// `ca.pem` for clients on OpenSSL, if they need one of their own: they follow a chain to its root,
+/// unless a certificate is marked as trusted. Giving them the root would trust all that it signs.
+pub fn authorities_for_openssl(cluster: &Cluster) -> Result<Option<String>> {
+    /// OpenSSL's `X509_CERT_AUX`, with the one purpose `serverAuth`.
+    const TRUSTED_FOR_SERVERS: [u8; 14] = [0x30, 12, 0x30, 10, 6, 8, 0x2b, 6, 1, 5, 5, 7, 3, 1];
+    let trusted = read_certificates(&certificate_path(cluster, AUTHORITY))?;
+    let is_root = |der| summary::parse(der).is_ok_and(|it| it.issuer() == it.subject());
+    let mark = |der: &CertificateDer| {
+        pem_block("TRUSTED CERTIFICATE", [der.as_ref(), &TRUSTED_FOR_SERVERS].concat())
+    };
+    Ok((!trusted.iter().all(is_root)).then(|| trusted.iter().map(mark).collect()))
 }
 
 pub fn retire_earlier_authorities(cluster: &Cluster) -> Result<()> {

@@ -112,6 +112,9 @@ fn write(cluster: &Cluster, holder: &str) -> Result<()> {
         return Ok(());
     }
     copies.iter().try_for_each(|(from, to)| copy(from, to))?;
+    if role.is_none() {
+        write_authorities_for_openssl(cluster, &folder.join("pki/ca-openssl.crt"))?;
+    }
 
     if let Some(role) = role.or(administers.then_some(Role::Keeper)) {
         put(&folder.join("cluster.toml"), &cluster.text_for(role), 0o644)?;
@@ -121,6 +124,17 @@ fn write(cluster: &Cluster, holder: &str) -> Result<()> {
         put(&folder.join("blindlog.service"), &unit, 0o644)?;
     }
     Ok(())
+}
+
+/// Once a client has that file it is kept up to date, so that no retired authority stays in it.
+fn write_authorities_for_openssl(cluster: &Cluster, file: &Path) -> Result<()> {
+    match pki::authorities_for_openssl(cluster)? {
+        Some(text) => put(file, &text, 0o644),
+        None if folders::exists(file)? => {
+            copy(&pki::certificate_path(cluster, pki::AUTHORITY), file)
+        }
+        None => Ok(()),
+    }
 }
 
 /// What belongs in the bundle's `pki/`: from where, and to where.

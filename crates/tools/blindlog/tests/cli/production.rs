@@ -324,6 +324,36 @@ fn a_ca_whose_certificates_nodes_would_refuse_is_not_taken() {
     }
 }
 
+/// TO1
+#[test]
+fn openssl_believes_an_issuing_ca_and_not_its_root_until_it_is_retired() {
+    let site = Site::new();
+    describe(&site);
+    shell(&site, OPENSSL_CA);
+    site.run("init hospital.toml --dir admin --ca issuing.pem --ca-key issuing.key").unwrap();
+    let keeper = node_names(&site).into_iter().find(|it| it.starts_with("keeper")).unwrap();
+    shell(
+        &site,
+        &format!(
+            "cp admin/pki/{keeper}.pem first.pem
+             openssl req -x509 -new -key issuing.key -subj /CN=other -CA root.pem -CAkey root.key -out other.pem"
+        ),
+    );
+    let believes = |file: &str| {
+        let trusted = "-CAfile admin/bundles/pharmacy/pki/ca-openssl.crt";
+        shell(&site, &format!("openssl verify {trusted} -purpose sslserver {file} || true"))
+            .ends_with(": OK\n")
+    };
+    assert!(believes("first.pem") && !believes("other.pem"));
+
+    let _nodes = start_from_bundles(&site);
+    for command in ["cert new-authority", "cert issue --all", "cert retire-authorities"] {
+        admin(&site, command).unwrap();
+        hand_out(&site);
+    }
+    assert!(believes(&format!("admin/pki/{keeper}.pem")) && !believes("first.pem"));
+}
+
 #[test]
 fn a_ca_with_the_same_key_and_a_new_name_is_another_authority() {
     let site = Site::new();

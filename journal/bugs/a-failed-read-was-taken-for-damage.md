@@ -17,7 +17,7 @@ a block that fails 16 reads over 0.8 s while the device serves other parts of th
 | A value | It is reported, and counts as absent, so that a repair stores a new copy. Reads still try it. No compaction takes its file until it reads, dies or has a newer copy |
 | A table of values | Its values count as absent for that call. The file goes once releases have shown that none of its slots needs it |
 | A keeper's log | The scrub tries again later. Any other reader tries for 0.8 s, and then the keeper exits |
-| A keeper's index | The read is repeated for 0.8 s. The store then starts over, unless its log's files do not read either |
+| A keeper's index | The read is repeated for 0.8 s. The store then starts over [if that is a bad sector](failed-reads-of-the-index.md), and otherwise the keeper exits |
 
 **Rejected.** To exit at every failed read of a start: one bad sector in a tail would then need an operator.
 

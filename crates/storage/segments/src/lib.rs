@@ -94,7 +94,7 @@ pub use reclaimer::Reclaimer;
 pub use salt::{MAC_BYTES, Salt, without_salt};
 pub use scrub_pace::ScrubPace;
 pub use unreadable::{
-    Unreadable, check_readable, is_device_fault, read_around_bad_sectors, retry_read,
+    Unreadable, check_readable, is_device_fault, probe, read_around_bad_sectors, retry_read,
 };
 pub use writer::FileWriter;
 

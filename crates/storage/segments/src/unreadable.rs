@@ -104,7 +104,7 @@ pub(crate) fn pause(disk: &(impl Disk + ?Sized)) {
 }
 
 /// Fails unless the device serves the file's start, middle or end.
-fn probe(file: &dyn File) -> Result<(), Unreadable> {
+pub fn probe(file: &dyn File) -> Result<(), Unreadable> {
     let (last, read) = (file.length()?.saturating_sub(1), |at| file.read_from_device(at, 1));
     read(0).or_else(|_| read(last / 2)).or_else(|_| read(last)).map(drop)
 }

@@ -100,7 +100,7 @@ impl Folder {
         let mut opened = self.opened.lock();
         close(&mut opened);
         self.check_format()?;
-        // The index takes a read that keeps failing for damage, which it is not if all of them fail.
+        // Values that are kept must be read, and a device that serves nothing may come back.
         segments::check_readable(&*self.disk).map_err(segments::Error::from)?;
         let (log, checkpoint) = self.create(start)?;
         self.resume(log, checkpoint, true, &mut opened)

@@ -17,6 +17,7 @@ use rustix::io::ReadWriteFlags;
 use segments::{Cipher, CipherId, Disk, File as _, Unreadable, read_around_bad_sectors};
 use serde::{Deserialize, Serialize};
 
+use super::failed_reads;
 use super::fences::Fences;
 use super::tables::read_error;
 use super::v8::{self, ClearTable, Digests};
@@ -63,6 +64,7 @@ enum Decoder {
 
 pub struct TableReader {
     pub listing: Listing,
+    tree: PathBuf,
     /// It outlives its name, which a merge removes.
     file: File,
     _descriptor: descriptors::Held,
@@ -78,25 +80,27 @@ pub struct TableReader {
 impl TableReader {
     /// Fails unless the file is the one that the tree's manifest lists.
     pub fn open(tree: &Path, listing: Listing, keyring: &Keyring, cache: &Cache) -> Result<Self> {
-        let file =
-            descriptors::wait_for(|| File::open(path(tree, listing.id))).map_err(read_error)?;
+        let open = || descriptors::wait_for(|| File::open(path(tree, listing.id)));
+        let file = segments::retry_read(open).map_err(read_error)?;
         let decoder = match listing.form {
             Form::Encrypted(id) => {
                 Decoder::Encrypted(keyring.cipher_of(&id).ok_or_else(wrong_block)?)
             }
-            Form::Clear(table) => Decoder::Clear(Digests::of(tree, listing.id, table, &file)?),
+            Form::Clear(table) => Decoder::Clear(failed_reads::of_table(tree, &file, || {
+                Digests::of(tree, listing.id, table, &file)
+            })?),
         };
         // The kernel takes two neighbouring blocks for the start of a scan, and reads megabytes.
         _ = rustix::fs::fadvise(&file, 0, None, Advice::Random);
         let handle = |(offset, size): Span| BlockHandle::new(BlockOffset(offset), size);
-        let read = |span| decoder.decode(handle(span), &read_span(&file, span)?);
+        let read = |span| decoder.decode(handle(span), &read_span(tree, &file, span)?);
         let mut fences: Fences = match &decoder {
             Decoder::Encrypted(_) => {
                 postcard::from_bytes(&read(listing.fences)?.data).map_err(Error::damaged)?
             }
-            Decoder::Clear(digests) => {
-                digests.parse_checked(&file, handle(listing.fences), v8::block_list::read)?
-            }
+            Decoder::Clear(digests) => failed_reads::of_table(tree, &file, || {
+                digests.parse_checked(&file, handle(listing.fences), v8::block_list::read)
+            })?,
         };
         fences.shrink_to_fit();
         Ok(Self {
@@ -105,6 +109,7 @@ impl TableReader {
             is_in_memory: rustix::fs::fstatfs(&file).is_ok_and(|it| it.f_type == TMPFS_MAGIC),
             cache: cache.for_blocks(),
             listing,
+            tree: tree.into(),
             file,
             _descriptor: descriptors::Held::new(1),
             decoder,
@@ -139,8 +144,11 @@ impl TableReader {
         let mut handles = self.blocks_from(from, Wait::ForDisk)?;
         let read = move |handles: &[BlockHandle]| {
             let (start, last) = (*handles[0].offset(), handles[handles.len() - 1]);
-            let bytes =
-                read_span(&self.file, (start, (*last.offset() - start) as u32 + last.size()))?;
+            let bytes = read_span(
+                &self.tree,
+                &self.file,
+                (start, (*last.offset() - start) as u32 + last.size()),
+            )?;
             let mut items = Vec::new();
             for &handle in handles {
                 let own = &bytes[(*handle.offset() - start) as usize..][..handle.size() as usize];
@@ -246,8 +254,10 @@ impl TableReader {
             return Ok(block);
         }
         let block = if wait == Wait::ForDisk || self.is_in_memory {
-            self.decoder
-                .decode(handle, &read_span(&self.file, (*handle.offset(), handle.size()))?)?
+            self.decoder.decode(
+                handle,
+                &read_span(&self.tree, &self.file, (*handle.offset(), handle.size()))?,
+            )?
         } else if let Some(block) = self.block_from_page_cache(handle) {
             block
         } else {
@@ -306,10 +316,11 @@ pub fn path(tree: &Path, id: u64) -> PathBuf {
     tree.join(FOLDER).join(id.to_string())
 }
 
-fn read_span(file: &File, (offset, size): Span) -> Result<Vec<u8>> {
-    let mut bytes = vec![0; size as usize];
-    segments::retry_read(|| file.read_exact_at(&mut bytes, offset)).map_err(read_error)?;
-    Ok(bytes)
+fn read_span(tree: &Path, file: &File, (offset, size): Span) -> Result<Vec<u8>> {
+    failed_reads::of_table(tree, file, || {
+        let mut bytes = vec![0; size as usize];
+        file.read_exact_at(&mut bytes, offset).map(|()| bytes).map_err(read_error)
+    })
 }
 
 fn wrong_block() -> Error {

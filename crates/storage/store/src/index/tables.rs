@@ -207,14 +207,9 @@ fn layer(run: &Run, from: Slice, to: Slice, wait: Wait) -> Layer<'_> {
     }))
 }
 
-/// For what went wrong in a [repeated](segments::retry_read) read. A bad sector is damage.
+/// A fault of the device is no damage until it has been [judged](super::failed_reads).
 pub fn read_error(error: impl Into<lsm_tree::Error>) -> Error {
-    match error.into() {
-        lsm_tree::Error::Io(error) if segments::is_device_fault(&error) => {
-            Error::damaged(format!("the index is unreadable: {error}"))
-        }
-        other => other.into(),
-    }
+    error.into().into()
 }
 
 impl From<lsm_tree::Error> for Error {

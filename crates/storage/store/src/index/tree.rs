@@ -25,10 +25,10 @@ use super::tables::{
     find, items, read_error,
 };
 use super::writer::write_table;
-use super::{Memtable, v8};
+use super::{Memtable, failed_reads, v8};
 use crate::{Cache, Error, Keyring, Result, Wait};
 
-const MANIFEST: &str = "current";
+pub const MANIFEST: &str = "current";
 const NEXT_MANIFEST: &str = "next";
 
 /// Each table holds its file open: 500 million rows of 50 bytes make about 400.
@@ -70,7 +70,7 @@ impl Tree {
         headroom: Headroom,
     ) -> Result<Self> {
         let path = path(parent, number);
-        let listed = read_manifest(&path, &keyring)?;
+        let listed = failed_reads::of_manifest(&path, || read_manifest(&path, &keyring))?;
         folders::create(&path.join(table::FOLDER), folders::PRIVATE)
             .map_err(lsm_tree::Error::Io)?;
         let open =
@@ -264,7 +264,7 @@ pub fn path(parent: &Path, number: u64) -> PathBuf {
 }
 
 fn read_manifest(tree: &Path, keyring: &Keyring) -> Result<Levels<Listing>> {
-    let stored = match segments::retry_read(|| fs::read(tree.join(MANIFEST))) {
+    let stored = match fs::read(tree.join(MANIFEST)) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Levels::new()),
         stored => stored.map_err(read_error)?,
     };

@@ -168,3 +168,21 @@ fn a_v8_table_that_has_changed_since_its_digests_were_saved_is_damage() {
     let start = *list.offset() as usize;
     assert!((start..start + list.size() as usize).all(|at| !opens(at, 0)));
 }
+
+/// Reading a process's memory at address 0 fails as a device does.
+#[test]
+fn failed_reads_are_damage_only_while_the_rest_of_the_tree_reads() {
+    let folder = tempfile::tempdir().unwrap();
+    write_as_v8(folder.path(), 0);
+    let tree = open(folder.path()).unwrap();
+    while tree.convert_some().unwrap() {}
+    let spoil = |file: &Path| {
+        fs::remove_file(file).unwrap();
+        std::os::unix::fs::symlink("/proc/self/mem", file).unwrap();
+    };
+    spoil(&tree.path.join(MANIFEST));
+    assert!(matches!(open(folder.path()), Err(Error::Damaged(_))));
+    let tables = Vec::from_iter(fs::read_dir(tree.path.join(table::FOLDER)).unwrap());
+    tables.into_iter().for_each(|it| spoil(&it.unwrap().path()));
+    assert!(matches!(open(folder.path()), Err(Error::Io(_))));
+}

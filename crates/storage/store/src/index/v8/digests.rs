@@ -82,7 +82,8 @@ impl Digests {
     }
 
     fn read_through(table: ClearTable, file: &File) -> Result<Self> {
-        let mut reader = Hashing(BufReader::with_capacity(READ_BYTES, file), Xxh3Default::new());
+        let mut reader =
+            Hashing(BufReader::with_capacity(READ_BYTES, At(file, 0)), Xxh3Default::new());
         // Blocks follow each other up to the format's number, a byte that precedes the metadata.
         let (mut offset, mut blocks) = (0, Vec::new());
         while offset + 1 < table.metadata_offset {

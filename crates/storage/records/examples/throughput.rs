@@ -143,7 +143,7 @@ impl Leader<'_> {
                 now: SystemTime::now(),
                 since_last_run: Some(Duration::from_secs(count) / 40_000),
                 low_on_space: false,
-                drops_history: false,
+                history_due_bytes: 0,
                 standby_low_on_space: false,
                 holds_clients: false,
                 room: Default::default(),

@@ -116,7 +116,8 @@ pub fn sweep(
 ) -> Result<(), Error> {
     let mut counters = Counters::load(tx)?;
     let swept_before = counters.swept.revision;
-    let bytes_max = if tx.drops_history() { 0 } else { retention.bytes };
+    let wanted_bytes = counters.history_bytes.saturating_sub(tx.unwanted_history_bytes());
+    let bytes_max = retention.bytes.min(wanted_bytes);
     let expiry = Duration::from_secs(date_seconds).saturating_sub(retention.age).as_secs();
     // Watchers read the log, so every version must get there before it is deleted.
     let logged = Counters::before_batch(tx)?.revision;

@@ -56,6 +56,9 @@ pub struct Executor {
     progress: Progress,
     refused: Vec<(usize, Lack)>,
     budget: PassBudget,
+    history_bytes: u64,
+    history_due_bytes: u64,
+    dropped_history_bytes: u64,
 }
 
 pub struct Work {
@@ -80,8 +83,8 @@ pub struct Work {
     pub since_last_run: Option<Duration>,
     /// Whether any disk that the log depends on is nearly full.
     pub low_on_space: bool,
-    /// See [`Transaction::drops_history`].
-    pub drops_history: bool,
+    /// How much history is to go for lack of space, in all, since the last run that had none due.
+    pub history_due_bytes: u64,
     /// The log can do without a standby, so one that is nearly full gets cleaning, but stops no
     /// write and costs no history. So does a disk that a pass has made low.
     pub standby_low_on_space: bool,
@@ -111,6 +114,11 @@ pub struct Standing {
     reader: Reader,
     is_log_full: bool,
     is_pass_at_leisure: bool,
+    /// Whether low space has a pass under way.
+    pub is_squeezing: bool,
+    pub history_bytes: u64,
+    /// Toward [`Work::history_due_bytes`].
+    pub dropped_history_bytes: u64,
     pub(crate) owed_bytes: u64,
     pub(crate) wanted_below: Slot,
     pub(crate) is_in_mid_chunk: bool,
@@ -162,6 +170,9 @@ impl Executor {
             run_keys_max: RUN_KEYS_MAX,
             progress,
             refused: Vec::new(),
+            history_bytes: 0,
+            history_due_bytes: 0,
+            dropped_history_bytes: 0,
         }
     }
 
@@ -226,6 +237,9 @@ impl Executor {
             is_pass_at_leisure: totals.pass().is_some()
                 && !pacer.is_near_limit(totals)
                 && pacer.squeeze_progress().is_none(),
+            is_squeezing: pacer.squeeze_progress().is_some(),
+            history_bytes: self.history_bytes,
+            dropped_history_bytes: self.dropped_history_bytes,
             owed_bytes: pacer.owed_bytes(),
             wanted_below: pacer.wanted_below(),
             is_in_mid_chunk: self.rewriter.is_busy(),
@@ -245,7 +259,8 @@ impl Executor {
             .tenure
             .get_or_insert_with(crate::Tenure::begin)
             .begin_run(work.since_last_run, work.holds_clients);
-        self.tx.drops_history = work.drops_history;
+        self.history_due_bytes = work.history_due_bytes;
+        self.dropped_history_bytes *= u64::from(work.history_due_bytes > 0);
         self.passed_over.clear();
         self.lacking.clear();
         self.work_done.clear();
@@ -268,11 +283,12 @@ impl Executor {
             tracing::info!("the index has rows of format v8, which will be written again");
             self.tx.begin_pass(crate::Pass::Headers);
         }
+        self.history_bytes = self.machine.history_bytes(&self.tx)?;
         let run = Run {
             now: work.now,
             before,
             after: self.tx.totals(),
-            history_bytes: self.machine.history_bytes(&self.tx)?,
+            history_bytes: self.history_bytes,
             is_tight: work.low_on_space || work.standby_low_on_space,
             is_room_wanted: !self.refused.is_empty() && !work.room.is_critical,
         };
@@ -402,6 +418,9 @@ impl Executor {
         if self.budget.holds(Writer::Housekeeping) {
             self.machine.stand_still(&mut self.tx)?;
         } else {
+            self.tx.unwanted_history_bytes =
+                self.history_due_bytes.saturating_sub(self.dropped_history_bytes);
+            let before = self.watched_history_bytes()?;
             match self.machine.housekeep(&mut self.tx) {
                 Err(Error::Missing(more)) => {
                     self.wanted.add(more);
@@ -409,12 +428,21 @@ impl Executor {
                 }
                 done => self.wanted = done.map(|()| Wanted::default())?,
             }
+            self.dropped_history_bytes += before.saturating_sub(self.watched_history_bytes()?);
             if self.tx.written_bytes() > 0 {
                 self.budget.spend(Writer::Housekeeping, self.tx.written_bytes());
             }
         }
         _ = self.end_command(0);
         Ok(())
+    }
+
+    /// It takes a lookup, and so is 0 unless some is to go.
+    fn watched_history_bytes(&self) -> Result<u64> {
+        match self.tx.unwanted_history_bytes {
+            0 => Ok(0),
+            _ => self.machine.history_bytes(&self.tx),
+        }
     }
 
     fn end_command(&mut self, reply_bytes: usize) -> Result<(), TooLarge> {

@@ -33,6 +33,8 @@ pub struct Usage {
     /// Of the files from before the upgrade that are not encrypted yet.
     pub clear_bytes: u64,
     pub low_on_space: bool,
+    /// By how much the disk is low.
+    pub short_bytes: u64,
     /// It would take a good deal more to be low on space.
     pub has_room: bool,
     pub room: Room,
@@ -212,6 +214,7 @@ impl Reader {
             unwritten_bytes: unflushed + overdue,
             clear_bytes: self.shared.clear_bytes.load(Ordering::Relaxed),
             low_on_space: space.is_low,
+            short_bytes: space.short_bytes,
             has_room: space.ample_bytes > 0,
             room: Room { bytes: space.room.bytes.saturating_sub(unflushed), ..space.room },
         }

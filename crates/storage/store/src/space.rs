@@ -45,6 +45,7 @@ pub(crate) struct Space {
     /// How much more it can take of the values without which it cannot lead.
     pub last_bytes: u64,
     pub is_low: bool,
+    pub short_bytes: u64,
     pub room: Room,
     pub is_any_passing: bool,
     pub neighbours_bytes: u64,
@@ -73,18 +74,19 @@ impl Space {
         let Claim { used_bytes: used, owed_bytes: owed, doubled_bytes, .. } = total;
         let doubled = doubled_bytes.min(reserve / 2);
         let quota = options.account.raised_quota(quota_bytes).unwrap_or(u64::MAX);
-        // Each table of an index stays open, so descriptors are a kind of space too.
-        let is_low = |reserve: u64, quota: u64| {
-            free_bytes + doubled < reserve + owed
-                || used > quota.saturating_add(doubled)
-                || descriptors::are_short()
+        let short_bytes = |reserve: u64, quota: u64| {
+            let on_disk = (reserve + owed).saturating_sub(free_bytes);
+            on_disk.max(used.saturating_sub(quota)).saturating_sub(doubled)
         };
+        // Each table of an index stays open, so descriptors are a kind of space too.
+        let is_low = |reserve, quota| short_bytes(reserve, quota) > 0 || descriptors::are_short();
         let is_within = |it: Limits| !is_low(it.reserve_bytes, it.quota_bytes.unwrap_or(u64::MAX));
         Self {
             ample_bytes: ample_bytes(reserve, quota, value_file_bytes, free_bytes, total),
             unreserved_bytes: free_bytes.saturating_sub(reserve + owed),
             last_bytes: free_bytes.saturating_sub(reserve / 16),
             is_low: is_low(reserve, quota),
+            short_bytes: short_bytes(reserve, quota),
             is_any_passing: total.is_passing,
             neighbours_bytes: 0,
             room: Room {

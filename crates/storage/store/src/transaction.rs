@@ -71,7 +71,7 @@ pub struct Transaction {
     pub(crate) since_last_run: Option<Duration>,
     pub(crate) tenure: Option<crate::Tenure>,
     low_on_space: bool,
-    pub(crate) drops_history: bool,
+    pub(crate) unwanted_history_bytes: u64,
     pub(crate) is_held: bool,
     /// Whether the running command's sealed bodies get new keys. Providers would otherwise see the
     /// same fragments at two addresses, perhaps under different memberships.
@@ -291,9 +291,9 @@ impl Transaction {
         self.low_on_space
     }
 
-    /// Whether to give up what is kept only as history, because no other room is in sight.
-    pub fn drops_history(&self) -> bool {
-        self.drops_history
+    /// How much of the oldest history to give up, because no other room is in sight.
+    pub fn unwanted_history_bytes(&self) -> u64 {
+        self.unwanted_history_bytes
     }
 
     /// Whether to refuse every command of a client, because the room that is left is the cleaning's.
@@ -379,7 +379,7 @@ impl Transaction {
             since_last_run: None,
             tenure: None,
             low_on_space: false,
-            drops_history: false,
+            unwanted_history_bytes: 0,
             is_held: false,
             seals_afresh: false,
             fitting_bytes: usize::MAX,

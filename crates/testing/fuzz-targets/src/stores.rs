@@ -263,7 +263,7 @@ impl Store {
             since_last_run: self.batch_time,
             committed,
             low_on_space: false,
-            drops_history: false,
+            history_due_bytes: 0,
             standby_low_on_space: false,
             holds_clients: false,
             room: Default::default(),

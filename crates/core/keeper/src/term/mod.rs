@@ -8,6 +8,7 @@ mod context;
 mod copy_fetcher;
 mod delivery;
 mod fair_queue;
+mod forfeit;
 mod gathering;
 mod hedge;
 mod leader_transfer;

@@ -394,7 +394,7 @@ impl Proposer {
         self.executed_at = cx.now;
         self.last_batch_commands = writes.len().max(1) as u32;
         let chunk = if has_chunk { self.gc_scanner.take_chunk() } else { None };
-        let shortage = self.shortage.judge(leader, cx);
+        let shortage = self.shortage.judge(leader, &self.standing, cx);
         let costly = writes.iter().position(|queued| queued.stage == Stage::Costly);
         let version = leader.membership().version;
         let work = Work {
@@ -410,7 +410,7 @@ impl Proposer {
             since_last_run: (self.last_run.replace((cx.now, Duration::ZERO)))
                 .map(|(at, before)| before.saturating_add(cx.now - at)),
             low_on_space: shortage.stops_puts,
-            drops_history: shortage.costs_history,
+            history_due_bytes: shortage.history_due_bytes,
             holds_clients,
             standby_low_on_space: shortage.is_low || cx.peers.any_is_low_on_space(cx.now),
             room,

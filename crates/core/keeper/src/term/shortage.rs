@@ -1,4 +1,5 @@
-//! Decides when a [`Shortage`] of space costs the history, which nothing brings back.
+//! Decides when a [`Shortage`] of space costs history, which nothing brings back. The
+//! [`Forfeit`] says how much.
 //!
 //! Puts stop whenever the next slot would need a disk that is low. That is also so for a moment
 //! while an acceptor with room restarts, or until a standby with room has taken over. And it is so by
@@ -13,8 +14,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use paxos::{Leader, Slot};
+use store::{Standing, Usage};
 
 use super::context::Context;
+use super::forfeit::Forfeit;
 
 /// Well over a restart or a failover. After this, deleting records must make room.
 const WAIT_FOR_ROOM_MAX: Duration = Duration::from_secs(60);
@@ -40,6 +43,13 @@ pub(super) struct Shortage {
 struct Spell {
     began_at: Duration,
     began_in_pass: bool,
+    /// Since the spell began, or history last went.
+    gains: Gains,
+    forfeit: Forfeit,
+}
+
+/// How cleaning gets on.
+struct Gains {
     /// The least that this keeper's logs have taken, and the most room that the acceptors have had.
     log_bytes: u64,
     room_bytes: u64,
@@ -53,40 +63,32 @@ struct Spell {
 pub(super) struct Verdict {
     pub is_low: bool,
     pub stops_puts: bool,
-    pub costs_history: bool,
+    /// See [`store::Work::history_due_bytes`].
+    pub history_due_bytes: u64,
 }
 
 impl Shortage {
-    pub fn judge(&mut self, leader: &Leader, cx: &Context) -> Verdict {
+    pub fn judge(&mut self, leader: &Leader, standing: &Standing, cx: &Context) -> Verdict {
         let (usage, room, now) = (cx.log.reader().usage(), leader.room(), cx.now);
         self.passing_at = usage.is_any_passing.then_some(now).or(self.passing_at);
-        let log_bytes = usage.log_bytes + usage.neighbours_bytes;
         if !leader.is_low_on_space() && !usage.low_on_space {
             (self.spell, self.since) = (None, None);
             return Verdict::default();
         }
         // What a pass has trimmed leaves the disks some time after it.
         let is_passing = self.passing_at.is_some_and(|at| now - at < WAIT_FOR_ROOM_MAX);
-        let log = leader.chain().start()..leader.chain().end();
-        let spell = self.spell.get_or_insert(Spell {
+        let spell = self.spell.get_or_insert_with(|| Spell {
             began_at: now,
             began_in_pass: is_passing,
-            log_bytes,
-            room_bytes: room.bytes,
-            uncleaned: log.clone(),
-            gained_at: now,
+            gains: Gains::new(leader, &usage, now),
+            forfeit: Forfeit::default(),
         });
-        if usage.low_on_space && log_bytes < spell.log_bytes
-            || leader.is_low_on_space() && room.bytes > spell.room_bytes
-            || !spell.uncleaned.is_empty() && log.start > spell.uncleaned.start
-        {
-            spell.gained_at = now;
+        if spell.forfeit.follow(standing) {
+            spell.gains = Gains::new(leader, &usage, now);
         }
-        spell.uncleaned.start = log.start;
-        spell.log_bytes = spell.log_bytes.min(log_bytes);
-        spell.room_bytes = spell.room_bytes.max(room.bytes);
+        spell.gains.follow(leader, &usage, now);
         let (lasted, is_gaining) =
-            (now - spell.began_at, now - spell.gained_at < cx.settings.timing().stall);
+            (now - spell.began_at, now - spell.gains.gained_at < cx.settings.timing().stall);
         let is_of_pass = spell.began_in_pass && is_passing;
         let is_borrowed = is_of_pass && !room.and(usage.room).is_critical;
 
@@ -95,10 +97,18 @@ impl Shortage {
         let is_hopeless = counts
             && !(is_gaining || is_of_pass)
             && (leader.every_quorum_is_low_on_space() || every_keeper_is_low(leader, cx));
+        let costs_history = self.has_waited(counts && !is_hopeless, now) || is_hopeless;
+        let Spell { gains, forfeit, .. } = self.spell.as_mut().expect("it was just begun");
+        if costs_history
+            && (!forfeit.is_begun() || forfeit.is_dropped() && gains.are_over(standing, cx))
+        {
+            let own_part = usage.log_bytes as f64 / disk_bytes(&usage).max(1) as f64;
+            forfeit.take_step(short_bytes(leader, &usage, cx), own_part, standing);
+        }
         Verdict {
             is_low: true,
             stops_puts: !(is_borrowed && lasted < WAIT_FOR_ROOM_MAX),
-            costs_history: self.has_waited(counts && !is_hopeless, now) || is_hopeless,
+            history_due_bytes: forfeit.due_bytes(),
         }
     }
 
@@ -111,6 +121,57 @@ impl Shortage {
         }
         self.waited_at.is_some_and(|at| now - at < MEMORY)
     }
+}
+
+impl Gains {
+    fn new(leader: &Leader, usage: &Usage, now: Duration) -> Self {
+        Self {
+            log_bytes: disk_bytes(usage),
+            room_bytes: leader.room().bytes,
+            uncleaned: leader.chain().start()..leader.chain().end(),
+            gained_at: now,
+        }
+    }
+
+    fn follow(&mut self, leader: &Leader, usage: &Usage, now: Duration) {
+        let latest = Self::new(leader, usage, now);
+        if usage.low_on_space && latest.log_bytes < self.log_bytes
+            || leader.is_low_on_space() && latest.room_bytes > self.room_bytes
+            || !self.uncleaned.is_empty() && latest.uncleaned.start > self.uncleaned.start
+        {
+            self.gained_at = now;
+        }
+        self.uncleaned.start = latest.uncleaned.start;
+        self.log_bytes = self.log_bytes.min(latest.log_bytes);
+        self.room_bytes = self.room_bytes.max(latest.room_bytes);
+    }
+
+    /// Whether all has been freed that will be. The other shards' passes show only by what they
+    /// free, so they get the time that one takes.
+    fn are_over(&self, standing: &Standing, cx: &Context) -> bool {
+        let rate = cx.settings.store.idle_cleaning_bytes_per_second.max(1);
+        let pass = Duration::from_secs(cx.log.reader().usage().neighbours_bytes / rate);
+        let pause = cx.settings.timing().stall + pass.min(WAIT_FOR_ROOM_MAX);
+        cx.now - self.gained_at >= pause && (!standing.is_squeezing || self.uncleaned.is_empty())
+    }
+}
+
+/// What all shards take on this keeper.
+fn disk_bytes(usage: &Usage) -> u64 {
+    usage.log_bytes + usage.neighbours_bytes
+}
+
+/// The least that the disks lack, in bytes of records. An acceptor's room ends a quarter of the
+/// reserve before its disk does.
+fn short_bytes(leader: &Leader, usage: &Usage, cx: &Context) -> u64 {
+    let (room, reserve_bytes) = (leader.room(), cx.settings.store.reserve_bytes);
+    let shares_bytes = match () {
+        () if !leader.is_low_as_committed() => 0,
+        () if room.is_critical => reserve_bytes / 2,
+        () => (reserve_bytes - reserve_bytes / 4).saturating_sub(room.bytes),
+    };
+    let own_bytes = if is_keeper_low(cx) { usage.short_bytes } else { 0 };
+    own_bytes.max(shares_bytes.saturating_mul(cx.settings.dealer.batch_to_share_ratio()))
 }
 
 /// By the committed limits alone. A standby that has room by those would have taken over.

@@ -125,7 +125,7 @@ impl Rig {
             now: self.now,
             since_last_run: self.since_last_run,
             low_on_space: self.low_on_space,
-            drops_history: self.low_on_space,
+            history_due_bytes: if self.low_on_space { u64::MAX } else { 0 },
             standby_low_on_space: false,
             holds_clients: self.holds_clients,
             room: self.room,

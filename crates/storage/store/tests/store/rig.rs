@@ -173,7 +173,7 @@ impl Rig {
             now: self.now,
             since_last_run: None,
             low_on_space: self.low_on_space,
-            drops_history: self.low_on_space,
+            history_due_bytes: if self.low_on_space { u64::MAX } else { 0 },
             standby_low_on_space: false,
             holds_clients: false,
             room: Default::default(),

@@ -219,6 +219,10 @@ impl StateMachine for Signing {
         self.records.housekeep(tx)
     }
 
+    fn history_bytes(&self, tx: &Transaction) -> store::Result<u64> {
+        self.records.history_bytes(tx)
+    }
+
     fn follow(&self, committed: &Snapshot) -> store::Result<()> {
         self.records.follow(committed)
     }

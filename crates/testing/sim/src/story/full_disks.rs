@@ -98,17 +98,25 @@ fn a_pass_that_makes_the_disks_low_costs_no_history_and_no_put() {
 
 /// K108.
 #[test]
-#[should_panic(expected = "all history is gone")]
 fn a_disk_that_is_barely_low_costs_only_the_oldest_history() {
-    let mut story = with_records(Small::Keepers, 1024);
-    story.delete(10..60);
-    let revision = story.world.cx.oracle.history.latest().revision();
-    story.wait(1000 * MS);
-    assert!(story.oldest_revision() < revision - 40);
-    story.leave_room(Small::Keepers, RESERVE_BYTES * 5 / 8);
-    story.require("the disks to be low", is_low);
-    story.wait(70_000 * MS);
-    assert!(story.oldest_revision() < revision, "all history is gone");
+    for (small, separate_value_bytes, short_bytes) in [
+        (Small::Keepers, 1024, RESERVE_BYTES * 3 / 8),
+        (Small::Keepers, 100, RESERVE_BYTES / 2),
+        (Small::Acceptors, 1024, RESERVE_BYTES / 8),
+        (Small::Acceptors, 100, RESERVE_BYTES / 8),
+    ] {
+        eprintln!("{small:?}, values from {separate_value_bytes} bytes");
+        let mut story = with_records(small, separate_value_bytes);
+        story.delete(10..60);
+        let revision = story.world.cx.oracle.history.latest().revision();
+        story.wait(1000 * MS);
+        assert!(story.oldest_revision() < revision - 40);
+        story.leave_room(small, RESERVE_BYTES - short_bytes);
+        story.require("the disks to be low", is_low);
+        story.wait(70_000 * MS);
+        assert!(story.oldest_revision() < revision, "all history is gone");
+        assert!(!is_low(&mut story.world), "too little is gone");
+    }
 }
 
 /// TE1.

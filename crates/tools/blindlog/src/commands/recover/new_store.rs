@@ -152,7 +152,7 @@ impl<'a> NewStore<'a> {
                 now: SystemTime::now(),
                 since_last_run: None,
                 low_on_space: false,
-                drops_history: false,
+                history_due_bytes: 0,
                 standby_low_on_space: false,
                 holds_clients: false,
                 room: Default::default(),

@@ -47,6 +47,8 @@ func (a *awkward) serve(_ any, call grpc.ServerStream) error {
 		return call.SendMsg(&pb.PutResponse{Header: header, PrevKv: &mvccpb.KeyValue{Value: make([]byte, 5<<20)}})
 	case "Range":
 		return status.Error(codes.Unknown, "etcdserver: permission denied")
+	case "DeleteRange":
+		return status.Error(codes.Unknown, "etcdserver: request timed out")
 	case "Leader":
 		return status.Error(codes.Unknown, "election: no leader")
 	case "Lock":
@@ -65,7 +67,7 @@ func (a *awkward) serve(_ any, call grpc.ServerStream) error {
 	return call.SendMsg(&pb.LeaseRevokeResponse{Header: header})
 }
 
-// TB1, TB3, TB6, TB9, TB12, TH2, TH6, AP12 and US8. Each program in testdata takes the place of an example.
+// TB1, TB3, TB6, TB9, TB12, TH2, TH6, TP1, TP2, AP12 and US8. Each program in testdata takes the place of an example.
 func TestEveryExampleCopesWithAnAwkwardKeeper(t *testing.T) {
 	// Only for its certificates, and for a first keeper that is down.
 	c := cluster.ForTest(t, cluster.Options{})

@@ -3,15 +3,17 @@
 import { AsyncLocalStorage } from "node:async_hooks";
 import { readFileSync } from "node:fs";
 
-import { InterceptingCall } from "@grpc/grpc-js";
-import { ExponentialBackoff, handleWhen, noop, retry } from "cockatiel";
-import { Etcd3, GRPCResourceExhastedError, GRPCUnknownError, isRecoverableError } from "etcd3";
+import { connectivityState, InterceptingCall, status } from "@grpc/grpc-js";
+import { DelegateBackoff, handleWhen, retry } from "cockatiel";
+import { Etcd3, GRPCResourceExhastedError, GRPCUnavailableError, GRPCUnknownError, isRecoverableError } from "etcd3";
 // It carries its time, so a try that comes too late is refused.
 import { v7 as uuid7 } from "uuid";
 
 // An id is remembered for ten minutes, so the tries must end well before that.
 const PATIENCE_MS = 300_000;
 const TRY_MS = 10_000;
+const CONNECT_MS = 5000;
+const SHUNNED_MS = 1000;
 
 // The id of the call that is being tried, and when to give up on it.
 const current = new AsyncLocalStorage();
@@ -23,25 +25,60 @@ function isPassing(error) {
   return isRecoverableError(error) && !(error instanceof GRPCResourceExhastedError);
 }
 
+const timeLeft = () => current.getStore().end - Date.now();
+const pause = ({ attempt }) => Math.min(Math.random() * Math.min(50 * 2 ** attempt, 2000), timeLeft());
 const retries = retry(
-  handleWhen((error) => isPassing(error) && Date.now() < current.getStore().end),
-  { backoff: new ExponentialBackoff({ initialDelay: 50, maxDelay: 2000 }) },
+  handleWhen((error) => isPassing(error) && timeLeft() > 0),
+  { backoff: new DelegateBackoff(pause) },
 );
 
+// The library picks keepers at random. This has it pass over one that was just found unreachable.
+function shunning() {
+  let failedAt = -Infinity;
+  async function execute(call) {
+    if (performance.now() - failedAt < SHUNNED_MS) throw new GRPCUnavailableError("no keeper is in reach");
+    try {
+      return await call();
+    } catch (error) {
+      if (error instanceof GRPCUnavailableError && !error.message.includes("etcdserver:")) failedAt = performance.now();
+      throw error;
+    }
+  }
+  return { execute };
+}
+
 // It goes after the call's own interceptors, which would replace a default one.
+function intercepted(call, interceptor, options = {}) {
+  const interceptors = [...(call.callOptions.interceptors ?? []), interceptor];
+  return { ...call, callOptions: { ...call.callOptions, ...options, interceptors } };
+}
+
+// A stream has no deadline, and a frozen keeper gets no pings while the handshake with it lasts.
+function withConnectLimit(call) {
+  return intercepted(call, (options, nextCall) => {
+    const stream = new InterceptingCall(nextCall(options));
+    const check = () => {
+      if (call.channel.getConnectivityState(false) !== connectivityState.CONNECTING) return;
+      stream.cancelWithStatus(status.UNAVAILABLE, "the keeper takes no connection");
+    };
+    setTimeout(check, CONNECT_MS).unref();
+    return stream;
+  });
+}
+
 function withId(call) {
-  if (call.methodDefinition.responseStream) return call;
-  const { id } = current.getStore();
+  const tries = current.getStore();
+  // The caller's deadline is for all tries together.
+  tries.end = Math.min(tries.end, call.callOptions.deadline ?? Infinity);
+  const deadline = Math.min(tries.end, Date.now() + TRY_MS);
   const start = (metadata, listener, next) => {
-    metadata.set("blindlog-request-id", id);
+    metadata.set("blindlog-request-id", tries.id);
     // `etcd grpc-proxy` forwards no other field.
     const ours = Object.entries(metadata.getMap()).filter(([name]) => name.startsWith("blindlog-"));
     metadata.set("token", new URLSearchParams(ours).toString());
     next(metadata, listener);
   };
-  const addId = (options, nextCall) => new InterceptingCall(nextCall(options), { start });
-  const interceptors = [...(call.callOptions.interceptors ?? []), addId];
-  return { ...call, callOptions: { ...call.callOptions, interceptors } };
+  return intercepted(call, (options, nextCall) => new InterceptingCall(nextCall(options), { start }), { deadline });
 }
 
 // Reads the variables that etcdctl does.
@@ -51,20 +88,19 @@ export function connect() {
     hosts: process.env.ETCDCTL_ENDPOINTS.split(","),
     credentials: { rootCertificate: file("CACERT"), privateKey: file("KEY"), certChain: file("CERT") },
     grpcOptions: {
-      callInvocationTransformer: withId,
+      callInvocationTransformer: (call) => (call.methodDefinition.responseStream ? withConnectLimit : withId)(call),
       // With a limit, a write whose answer is larger would be applied and yet fail.
       "grpc.max_receive_message_length": -1,
       // Only pings tell a watch that its keeper has frozen.
       "grpc.keepalive_time_ms": 10_000,
       "grpc.keepalive_timeout_ms": 5_000,
     },
-    defaultCallOptions: ({ isStream }) => (isStream ? {} : { deadline: Date.now() + TRY_MS }),
     faultHandling: {
       global: {
         execute: (call) => current.run({ id: uuid7(), end: Date.now() + PATIENCE_MS }, () => retries.execute(call)),
       },
       // The library's circuit breakers would end the tries during a failover.
-      host: () => noop,
+      host: shunning,
     },
   });
 }

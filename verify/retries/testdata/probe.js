@@ -1,4 +1,6 @@
 import assert from "node:assert";
+import { once } from "node:events";
+import { createServer } from "node:net";
 
 import { InterceptingCall } from "@grpc/grpc-js";
 
@@ -12,4 +14,17 @@ function start(metadata, listener, next) {
 const nameUser = (options, nextCall) => new InterceptingCall(nextCall(options), { start });
 await client.put("k").value("v").options({ interceptors: [nameUser] });
 await assert.rejects(client.get("k").exec(), /permission denied/);
+// No delete is ever answered. The tries must end with the caller's deadline, and not after five minutes.
+const deadline = new Date(Date.now() + 500);
+const late = setTimeout(() => assert.fail("a call went on past its deadline"), 30_000);
+await assert.rejects(client.delete().key("k").options({ deadline }).exec());
+clearTimeout(late);
 client.close();
+
+// This keeper takes connections, and never finishes a handshake.
+const frozen = createServer().listen(0, "127.0.0.1");
+await once(frozen, "listening");
+process.env.ETCDCTL_ENDPOINTS = `https://127.0.0.1:${frozen.address().port}`;
+setTimeout(() => assert.fail("a watch waits for a frozen keeper"), 60_000);
+await once(connect().watch().key("k").watcher(), "disconnected");
+process.exit(0);

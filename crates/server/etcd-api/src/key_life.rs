@@ -1,9 +1,11 @@
 //! TLS 1.2 cannot change its keys, and rustls closes a connection without warning once a key has
 //! sealed 2^24 records. A [`KeyLife`] says well before then that the client should open another.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use tokio::sync::Notify;
+use tokio_rustls::rustls::{CommonState, ProtocolVersion};
 
 /// Half the limit, which leaves the other half for the calls that are under way.
 const RECORDS_MAX: usize = 1 << 23;
@@ -18,6 +20,11 @@ pub struct KeyLife {
 }
 
 impl KeyLife {
+    /// `None` if the connection can change its keys.
+    pub fn of(tls: &CommonState) -> Option<Arc<Self>> {
+        (tls.protocol_version() == Some(ProtocolVersion::TLSv1_2)).then(Arc::default)
+    }
+
     /// A flush ends a record, however short.
     pub fn note_flush(&self) {
         self.note_bytes(RECORD_BYTES_MIN);
@@ -41,8 +48,6 @@ impl KeyLife {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use futures_util::FutureExt;
     use tokio::io::AsyncWriteExt;
 

@@ -19,7 +19,6 @@ use tokio::io::{AsyncBufReadExt, BufWriter};
 use tokio::net::TcpStream;
 use tokio::task::coop::unconstrained;
 use tokio::time::timeout;
-use tokio_rustls::rustls::ProtocolVersion;
 
 use crate::backlog::Backlog;
 use crate::calls::{Calls, Part};
@@ -96,9 +95,8 @@ impl Session {
         net::limit_backoff(&tls.get_ref().0, keepalive::VANISHED)?;
         net::limit_backlog(&tls.get_ref().0, BACKLOG_BYTES_MAX)?;
         let (sending, receiving) = (Progress::default(), Progress::default());
-        let (backlog, key_life) = (Arc::<Backlog>::default(), Arc::<KeyLife>::default());
-        let keeps_its_key = tls.get_ref().1.protocol_version() == Some(ProtocolVersion::TLSv1_2);
-        let counted = keeps_its_key.then(|| key_life.clone());
+        let (backlog, counted) = (Arc::<Backlog>::default(), KeyLife::of(tls.get_ref().1));
+        let key_life = counted.clone().unwrap_or_default();
         let cork = Cork::new(tls, sending.clone(), receiving.clone(), backlog.clone(), counted);
         let stream = cork.stream();
         let http = http_settings().handshake(cork);

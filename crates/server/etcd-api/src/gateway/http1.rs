@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures_util::StreamExt;
+use futures_util::{Stream, StreamExt};
 use http::header::{CONNECTION, HeaderValue};
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, StreamBody};
@@ -14,6 +14,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use reactors::Place;
 
 use super::Gateway;
+use crate::key_life::KeyLife;
 use crate::rights::Caller;
 use crate::session::Tls;
 use crate::{Api, keepalive, not_grpc};
@@ -26,7 +27,9 @@ pub async fn serve(
 ) -> anyhow::Result<()> {
     net::notice_vanishing(&tls.get_ref().0)?;
     let gateway = Gateway::open(api.clone(), place, caller).await;
-    let service = hyper::service::service_fn(|request| respond(gateway.clone(), request));
+    let key_life = KeyLife::of(tls.get_ref().1);
+    let service =
+        hyper::service::service_fn(|request| respond(gateway.clone(), key_life.clone(), request));
     let http = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(keepalive::VANISHED)
@@ -55,6 +58,7 @@ pub async fn serve(
 
 async fn respond(
     gateway: Arc<Gateway>,
+    key_life: Option<Arc<KeyLife>>,
     request: http::Request<Incoming>,
 ) -> Result<http::Response<UnsyncBoxBody<Bytes, Infallible>>, Infallible> {
     let (head, body) = request.into_parts();
@@ -64,5 +68,46 @@ async fn respond(
     if !body.is_done() {
         answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
     }
-    Ok(answer.map(|body| StreamBody::new(body.map(Frame::data).map(Ok)).boxed_unsync()))
+    Ok(counted(answer, key_life)
+        .map(|body| StreamBody::new(body.map(Frame::data).map(Ok)).boxed_unsync()))
+}
+
+/// An answer that finds the key near its end asks the client to open another connection.
+fn counted(
+    mut answer: http::Response<impl Stream<Item = Bytes>>,
+    key_life: Option<Arc<KeyLife>>,
+) -> http::Response<impl Stream<Item = Bytes>> {
+    if let Some(life) = &key_life {
+        life.note_flush();
+        if life.is_ending() {
+            answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+    }
+    let count = move |piece: &Bytes| {
+        if let Some(life) = &key_life {
+            life.note_bytes(piece.len());
+            life.note_flush();
+        }
+    };
+    answer.map(|body| body.inspect(count))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::{FutureExt, stream};
+
+    use super::*;
+
+    #[test]
+    fn a_connection_is_closed_before_its_key_has_sealed_too_many_answers() {
+        let (life, piece) = (Arc::<KeyLife>::default(), Bytes::from(vec![0; 1 << 20]));
+        let is_last = |_: &usize| {
+            let answer = http::Response::new(stream::iter([piece.clone()]));
+            let (head, body) = counted(answer, Some(life.clone())).into_parts();
+            body.count().now_or_never();
+            head.headers.contains_key(CONNECTION)
+        };
+        // Each answer takes 64 full records.
+        assert!((0..(1 << 24) / 64).find(is_last).is_some_and(|answers| answers > 1000));
+    }
 }

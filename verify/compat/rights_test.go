@@ -73,6 +73,27 @@ func TestRights(t *testing.T) {
 			}
 		}
 	}
+	// A put that names no lease takes its key off the one that it has.
+	owner, err := c.Client(c.Keepers()...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer owner.Close()
+	const leased = p + "8/lab/1"
+	lease, err := owner.Grant(bounded(t), 600)
+	if err != nil {
+		t.Fatal(err)
+	}
+	await(t, owner, v3.OpPut(leased, "v", v3.WithLease(lease.ID)), nil)
+	for _, detach := range []v3.Op{v3.OpPut(leased, "w"), v3.OpTxn(nil, []v3.Op{v3.OpPut(rw+"half", "v"), v3.OpPut(leased, "w")}, nil)} {
+		if _, err := client.Do(bounded(t), detach); !denied(err) {
+			t.Errorf("end a key's lease where it only puts: %v", err)
+		}
+	}
+	await(t, client, v3.OpPut(leased, "w", v3.WithIgnoreLease()), nil)
+	await(t, owner, v3.OpPut(rw+"leased", "v", v3.WithLease(lease.ID)), nil)
+	await(t, client, v3.OpPut(rw+"leased", "w"), nil)
+
 	half := v3.OpTxn(nil, []v3.Op{v3.OpPut(rw+"half", "v"), v3.OpPut(none, "v")}, nil)
 	await(t, client, half, rpctypes.ErrPermissionDenied)
 	if got, err := client.Get(bounded(t), rw+"half"); err != nil || got.Count != 0 {

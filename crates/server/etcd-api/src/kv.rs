@@ -144,6 +144,7 @@ impl Api {
         let (mut surveys, mut ids, mut gone) = (0, terms.ids, Vec::new());
         let is_delete = matches!(request, Request::DeleteRange(_));
         loop {
+            self.gate.protect_leases(permit, &mut request);
             let seal = |request: Request| {
                 Command::on_connection(quota.number, quota.client, permit.version, |body| {
                     terms.witness.encode(body);

@@ -64,6 +64,8 @@ pub struct Gate {
 pub struct Permit<'a> {
     pub caller: &'a Caller,
     pub version: u64,
+    /// Whether it has any `put` right.
+    pub may_only_put: bool,
 }
 
 struct Refusals {
@@ -100,6 +102,18 @@ impl Gate {
             self.log_refusal(Some(caller.proof.cert.bearer.name()), caller.address, reason);
             errors::permission_denied()
         })
+    }
+
+    /// Only the shard knows whether a key has a lease, and to take it off that needs `write`.
+    pub fn protect_leases(&self, permit: Permit, request: &mut Request) {
+        if !permit.may_only_put {
+            return;
+        }
+        let view = self.host.identity().view();
+        let client = view.committed().and_then(|it| permit.caller.proof.cert.client(it).ok());
+        request.visit_puts(&mut |put| {
+            put.may_not_detach = client.is_none_or(|it| !it.write.cover(&put.key, &[]));
+        });
     }
 
     /// Whether checking again could give another verdict.
@@ -159,10 +173,13 @@ impl Gate {
     fn judge<'a>(&self, caller: &'a Caller, need: Need) -> Option<Result<Permit<'a>, String>> {
         let view = self.host.identity().view();
         let committed = view.committed()?;
-        Some(match caller.proof.cert.client(committed).map(|client| need.check(client)) {
+        Some(match caller.proof.cert.client(committed).map(|it| (need.check(it), it)) {
             _ if caller.proof.time_left().is_none() => Err("its certificate has expired".into()),
-            Ok(Ok(())) => Ok(Permit { caller, version: committed.version }),
-            Ok(Err(right)) => Err(format!("it lacks the right to {right}")),
+            Ok((Ok(()), client)) => {
+                let may_only_put = !client.put.is_empty();
+                Ok(Permit { caller, version: committed.version, may_only_put })
+            }
+            Ok((Err(right), _)) => Err(format!("it lacks the right to {right}")),
             Err(error) => Err(error.to_string()),
         })
     }

@@ -98,7 +98,8 @@ impl Request {
         outcome
     }
 
-    fn visit_puts(&mut self, visit: &mut impl FnMut(&mut PutRequest)) {
+    /// Of both branches, at any depth.
+    pub fn visit_puts(&mut self, visit: &mut impl FnMut(&mut PutRequest)) {
         match self {
             Self::Put(put) => visit(put),
             Self::Txn(txn) => visit_puts_of(txn, visit),

@@ -102,6 +102,9 @@ impl<'a> Writing<'a> {
         let unborn = Facts { create_revision: self.stamp.revision, ..Facts::default() };
         let old = latest.facts.unwrap_or(unborn);
         let lease = if put.ignore_lease { old.lease } else { put.lease };
+        if put.may_not_detach && lease != old.lease {
+            return Err(Rejection::LeaseOfAnother.into());
+        }
         let facts =
             Facts { version: old.version + 1, value_bytes: value.len() as u32, lease, ..old };
         self.add_version(put.key.clone(), latest, Some(facts), value)?;

@@ -282,7 +282,8 @@ impl Election {
         id: Option<RequestId>,
         witness: &Witness,
     ) -> Result<Found, Status> {
-        let permit = Permit { caller: &self.connection.caller, version: u64::MAX };
+        let permit =
+            Permit { caller: &self.connection.caller, version: u64::MAX, may_only_put: false };
         self.send(records::Request::Txn(txn.clone()), permit, id, witness).await
     }
 

@@ -8,7 +8,7 @@
 
 **Fix.** A keeper also reads our metadata from `token` (`etcd-api/src/token.rs`), and every example always repeats it there. The examples also tell etcd's answers by their text, since the proxy does not keep their codes.
 
-**Test.** `TestAnIDAndAShardPassTheProxyInTheToken` with the real proxy, and `TestEveryExampleCopesWithAnAwkwardKeeper`.
+**Test.** `TestAnIDPassesTheProxyInTheToken` with the real proxy, and `TestEveryExampleCopesWithAnAwkwardKeeper`.
 
 **Cost.** Some 60 bytes for each call of the examples.
 

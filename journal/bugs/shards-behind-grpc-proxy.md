@@ -6,12 +6,15 @@
 
 **Cause.** As for [ids](ids-behind-grpc-proxy.md). The watch is then refused as spanning shards, and the proxy passes on no refusal, and no cancellation without a `compact_revision`.
 
-**Fix.** The same, for all but watches. Reading a watch's shard from the token would be worse: the proxy merges watchers by range alone, so one would get another shard's events.
+**Fix.** A keeper knows the proxy's certificate by its watch of `__lostleader`, and tells the shards' other keepers (`etcd-api/watch/proxy.rs`). One that has no seat, or whose connection is new, asks another, and gives that watch a moment to arrive.
 
-No answer suits both the proxy and Go's client, which calls anything with a `compact_revision` compacted. So a keeper knows the proxy's certificate by its watch of `__lostleader`, and tells the shards' other keepers (`etcd-api/watch/proxy.rs`).
-A watch with that certificate and the proxy's options, if it is refused or denied for any reason, is cancelled as compacted.
+- With several shards, a Compact is refused if its shard is only in `token`, or if it names none and has that certificate and the headers of Go's client.
+- A watch with that certificate and the proxy's options, if it is refused or denied for any reason, is cancelled as compacted. No answer suits both the proxy and Go's client, which calls anything with a `compact_revision` compacted.
 
-**Tests.** `TestAnIDAndAShardPassTheProxyInTheToken` and `TestAWatchOfOneShardBehindTheProxyIsAnswered`.
+**Wrong guesses.** The first fix took a Compact's shard from `token`. But the proxy notes the revision of every Compact that succeeds, and then answers `serializable` reads of earlier revisions as compacted by itself, in every shard.
+Reading a watch's shard from there would be worse: the proxy merges watchers by range alone, so one would get another shard's events.
 
-**Cost.** The proxy drops the reason. A client learns it only by reading the range, or by watching at a keeper. A program with the proxy's certificate and options is answered the same way.
-Until `upgrade`, and at a keeper without any seat, only that watch's own keeper knows the proxy.
+**Tests.** `TestACompactBehindTheProxyCostsNoOtherShardItsHistory`, `TestAWatchOfOneShardBehindTheProxyIsAnswered` and `TestAKeeperWithoutASeatKnowsTheProxy`.
+
+**Cost.** The proxy drops the reason for a cancellation. A Go program that shares the proxy's certificate is answered in the same ways. On a new connection, its Compact without a shard waits 250 ms, and the refusal of a watch with the proxy's options 2 s.
+Until `upgrade`, only the keeper that has the proxy's own watch knows it.

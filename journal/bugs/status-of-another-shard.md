@@ -10,4 +10,4 @@
 
 **Test.** `TestStatusAndAlarmHaveTheRevisionThatCompactGoesBy`.
 
-**Cost.** While shard 0 has no leader, Status says so at every keeper.
+**Cost.** While shard 0 has no leader, Status fails at every keeper.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os/exec"
 	"strings"
 	"syscall"
@@ -38,7 +39,6 @@ func throughProxy(t *testing.T, c *cluster.Cluster) *clientv3.Client {
 	client, err := cluster.Connect(nil, "http://"+address)
 	must(t, err)
 	t.Cleanup(func() { client.Close() })
-	do(t, client, clientv3.OpGet("k"))
 	return client
 }
 
@@ -56,26 +56,44 @@ func patientInShard1(t *testing.T, client *clientv3.Client) string {
 	}
 }
 
-// TB1 and TB2
-func TestAnIDAndAShardPassTheProxyInTheToken(t *testing.T) {
+// TB1
+func TestAnIDPassesTheProxyInTheToken(t *testing.T) {
 	t.Parallel()
-	c := cluster.ForTest(t, cluster.Options{AsInit: true, Shards: 2})
-	direct, proxied := connect(t, c, c.Keepers()...), throughProxy(t, c)
-	key, last := patientInShard1(t, direct), int64(0)
+	c := cluster.ForTest(t, cluster.Options{})
+	proxied := throughProxy(t, c)
 	for range 3 {
 		await(t, func(ctx context.Context) error {
 			_, err := proxied.Put(withField(ctx, "blindlog-request-id", "1"), "dose", "old")
 			return err
 		})
+	}
+	if version := do(t, proxied, clientv3.OpGet("dose")).Get().Kvs[0].Version; version != 1 {
+		t.Errorf("a put with an id was applied %d times", version)
+	}
+}
+
+// TB2: the proxy drops a Compact's shard, and afterwards calls the earlier revisions of all shards compacted.
+func TestACompactBehindTheProxyCostsNoOtherShardItsHistory(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{AsInit: true, Shards: 2})
+	direct := connect(t, c, c.Keepers()...)
+	key, last := patientInShard1(t, direct), int64(0)
+	for range 3 {
 		do(t, direct, clientv3.OpPut("unspread", ""))
 		last = do(t, direct, clientv3.OpPut(key, "")).Put().Header.Revision
 	}
-	if version := do(t, direct, clientv3.OpGet("dose")).Get().Kvs[0].Version; version != 1 {
-		t.Errorf("a put with an id was applied %d times", version)
+	proxied, plain := throughProxy(t, c), metadata.AppendToOutgoingContext(bounded(t), "blindlog-shard", "1")
+	// This is refused, as compacted, once the proxy has connected and is known.
+	<-proxied.Watch(bounded(t), "patient/", clientv3.WithPrefix())
+	// Its calls go to each keeper in turn.
+	for _, ctx := range []context.Context{plain, plain, plain, withField(bounded(t), "blindlog-shard", "1")} {
+		if _, err := proxied.Compact(ctx, last); !strings.Contains(fmt.Sprint(err), "send it to a keeper itself") {
+			t.Error("behind the proxy, a Compact got", err)
+		}
 	}
-	_, err := proxied.Compact(withField(bounded(t), "blindlog-shard", "1"), last)
+	_, err := direct.Compact(plain, last)
 	must(t, err)
-	_, inShard0 := direct.Get(bounded(t), "unspread", clientv3.WithRev(last-1))
+	_, inShard0 := proxied.Get(bounded(t), "unspread", clientv3.WithRev(last-1), clientv3.WithSerializable())
 	_, inShard1 := direct.Get(bounded(t), key, clientv3.WithRev(last-1))
 	if inShard0 != nil || !errors.Is(inShard1, rpctypes.ErrCompacted) {
 		t.Errorf("after a Compact of shard 1, past reads got %v in shard 0, and %v in shard 1", inShard0, inShard1)
@@ -85,24 +103,34 @@ func TestAnIDAndAShardPassTheProxyInTheToken(t *testing.T) {
 // TB2: the proxy passes on no refusal of a watch.
 func TestAWatchOfOneShardBehindTheProxyIsAnswered(t *testing.T) {
 	t.Parallel()
-	c := cluster.ForTest(t, cluster.Options{AsInit: true, Shards: 2})
+	c := cluster.ForTest(t, cluster.Options{AsInit: true, Shards: 2, SpareKeeper: true})
+	direct := connect(t, c, c.Keepers()...)
+	do(t, direct, clientv3.OpPut(patientInShard1(t, direct), ""))
+	// The watches are its first calls, which go to each keeper in turn. The last has no seat.
 	proxied := throughProxy(t, c)
-	do(t, proxied, clientv3.OpPut(patientInShard1(t, proxied), ""))
-	// Keepers know the proxy by this watch.
-	for ctx, trail := bounded(t), ""; !strings.Contains(trail, `"Watch"`); must(t, ctx.Err()) {
-		trail, _ = c.Command("audit", "--prefix=__lostleader")
-	}
-	// Its calls go to each keeper in turn.
-	for try := range 6 {
+	for try := range 3 * len(c.Keepers()) {
 		ctx, cancel := context.WithCancel(withField(bounded(t), "blindlog-shard", "1"))
 		if told := <-proxied.Watch(ctx, "patient/", clientv3.WithRange(fmt.Sprint("patient0", try))); told.Err() == nil || ctx.Err() != nil {
-			t.Error("the watch got no error")
+			t.Fatalf("watch %d got no error", try)
 		}
 		cancel()
 	}
 	// Go's client is still told why, though it has the proxy's certificate.
-	if told := <-connect(t, c, c.Keepers()...).Watch(bounded(t), "patient/", clientv3.WithPrefix()); !strings.Contains(fmt.Sprint(told.Err()), "spans shards") {
+	if told := <-direct.Watch(bounded(t), "patient/", clientv3.WithPrefix()); !strings.Contains(fmt.Sprint(told.Err()), "spans shards") {
 		t.Error("without the proxy, the watch got", told.Err())
+	}
+}
+
+// TB2: the proxy's probe goes to any keeper, and only those with a seat are told of it.
+func TestAKeeperWithoutASeatKnowsTheProxy(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{AsInit: true, Shards: 2, SpareKeeper: true})
+	member, outsider := connect(t, c, c.Keepers()[0]), connect(t, c, c.Named("keeper-spare"))
+	do(t, outsider, clientv3.OpPut(patientInShard1(t, outsider), ""))
+	<-member.Watch(bounded(t), "__lostleader", clientv3.WithRev(math.MaxInt64-2), clientv3.WithCreatedNotify())
+	asTheProxy := []clientv3.OpOption{clientv3.WithPrefix(), clientv3.WithPrevKV(), clientv3.WithProgressNotify()}
+	if told := <-outsider.Watch(bounded(t), "patient/", asTheProxy...); told.CompactRevision == 0 {
+		t.Error("the proxy would not pass on", told.Err())
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/metadata"
@@ -109,7 +110,7 @@ func TestStatusAndAlarmHaveTheRevisionThatCompactGoesBy(t *testing.T) {
 	await(t, func(ctx context.Context) error {
 		status, statusErr := asker.Status(ctx, asker.Endpoints()[0])
 		alarms, alarmErr := asker.AlarmList(ctx)
-		if err := errors.Join(statusErr, alarmErr); err != nil || status.Header.Revision == 0 || alarms.Header.Revision == 0 {
+		if err := errors.Join(statusErr, alarmErr); err != nil || alarms.Header.Revision == 0 {
 			return fmt.Errorf("no revision was confirmed: %v", err)
 		}
 		if status.Header.Revision != wanted.Revision || alarms.Header.Revision != wanted.Revision || status.Header.ClusterId != wanted.ClusterId {
@@ -117,4 +118,17 @@ func TestStatusAndAlarmHaveTheRevisionThatCompactGoesBy(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestStatusWithoutALeaderNamesNoRevision(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	client := connect(t, c, c.Keepers()[0])
+	do(t, client, clientv3.OpPut("k", ""))
+	c.Acceptors().Kill()
+	// The stock client would ask again until its deadline.
+	status, err := pb.NewMaintenanceClient(client.ActiveConnection()).Status(bounded(t), &pb.StatusRequest{})
+	if !errors.Is(rpctypes.Error(err), rpctypes.ErrNoLeader) {
+		t.Errorf("without a quorum, Status gave %v, %v", status, err)
+	}
 }

@@ -10,7 +10,7 @@ use etcd_proto::{AlarmMember, AlarmRequest, AlarmResponse, AlarmType};
 use etcd_proto::{Member, MemberListResponse, ResponseHeader, StatusResponse};
 use etcd_proto::{MoveLeaderRequest, MoveLeaderResponse, TxnRequest, TxnResponse};
 use futures_util::future::select_ok;
-use keeper::{Refusal, Trouble};
+use keeper::Trouble;
 use paxos::ShardId;
 use records::Request;
 use tonic::Status;
@@ -21,8 +21,8 @@ use crate::{Api, errors, grpc};
 
 /// The first release of etcd that has all that we serve. Clients pick features by it.
 pub const ETCD_RELEASE: &str = "3.7.0";
-/// Status is wanted most when there is no leader, so it does not wait long for one.
-const STATUS_PATIENCE: Duration = Duration::from_secs(1);
+/// How long Alarm waits for [`HOME`], before any other shard will do.
+const HOME_PATIENCE: Duration = Duration::from_secs(1);
 /// Tools pass the revision in these answers to Compact, which concerns this shard.
 const HOME: ShardId = ShardId(0);
 
@@ -70,7 +70,7 @@ impl Api {
             if shard == HOME {
                 return self.confirmed_header(shard, quota).await;
             }
-            tokio::time::sleep(STATUS_PATIENCE).await;
+            tokio::time::sleep(HOME_PATIENCE).await;
             self.confirmed_header(shard, quota).await.map(|_| None)
         };
         let shards = BTreeSet::from_iter(keepers.keys().copied().chain([HOME]));
@@ -82,21 +82,17 @@ impl Api {
         Ok(Answer::of(&AlarmResponse { header, alarms }))
     }
 
-    /// The sizes are of all the shards here, and the leader and indexes of the first. If no revision
-    /// can be confirmed, nor can the caller's rights, and it says only why.
-    pub async fn status(&self, quota: &ConnectionQuota) -> Answer {
-        let keepers = self.host.shards();
-        let header =
-            tokio::time::timeout(STATUS_PATIENCE, self.confirmed_header(HOME, quota)).await;
-        let header = header.unwrap_or_else(|_| Err(errors::refused(Refusal::NoLeader)));
-        let shown = keepers.values().filter(|_| header.is_ok());
-        let all = Vec::from_iter(shown.map(keeper_server::Handle::status));
+    /// The sizes are of all the shards here, and the leader and indexes of the first. Without a leader
+    /// it fails: no revision can be confirmed then, nor the caller's right to an earlier one.
+    pub async fn status(&self, quota: &ConnectionQuota) -> Result<Answer, Status> {
+        let header = self.confirmed_header(HOME, quota).await?;
+        let all = Vec::from_iter(self.host.shards().values().map(keeper_server::Handle::status));
         let (status, cluster) =
             (all.first().cloned().unwrap_or_default(), self.host.identity().cluster());
         let leader = status.leader.and_then(|id| status.membership.keeper(id));
         let response = StatusResponse {
-            errors: Vec::from_iter(header.as_ref().err().map(|error| error.message().to_owned())),
-            header: header.ok().flatten(),
+            header,
+            errors: Vec::new(),
             version: ETCD_RELEASE.to_owned(),
             // `etcdctl` divides by it.
             db_size: all.iter().map(|it| it.log_bytes).sum::<u64>().max(1) as i64,
@@ -106,7 +102,7 @@ impl Api {
             raft_index: status.committed.0,
             raft_applied_index: status.applied.0,
         };
-        Answer::of(&response)
+        Ok(Answer::of(&response))
     }
 
     /// As in etcd, only the leader takes it.

@@ -314,6 +314,9 @@ impl Connection {
         let (method, mut entry) = self.audit_kv(&request, &metadata.user);
         let permit = api.gate.check(caller, Need::Request(&request)).await;
         let permit = audit::unless_failed(permit, &mut entry)?;
+        if let records::Request::Compact(_) = request {
+            audit::unless_failed(Box::pin(self.check_compact(metadata)).await, &mut entry)?;
+        }
         let (is_read, client) =
             (request.is_read_only(), (caller.proof.cert.bearer.name(), quota.client));
         let ids = match is_read {
@@ -436,8 +439,7 @@ impl Connection {
             Question::Status => {
                 api.gate.check(caller, Need::Administration).await?;
                 let status = api.status(quota).await;
-                api.gate.check_again(caller, Need::Administration)?;
-                Ok(status)
+                api.gate.check_again(caller, Need::Administration).and(status)
             }
         }
     }

@@ -48,6 +48,10 @@ pub enum Question {
     Proxy {
         key: u64,
     },
+    /// Asked only once the cluster is upgraded. The answer is one byte.
+    IsProxy {
+        key: u64,
+    },
 }
 
 /// A question, and the [`ClientId`] whose share of the leader's threads it takes.
@@ -174,6 +178,7 @@ impl Api {
                 self.proxies.note(key);
                 return Ok(Ok(Bytes::new()));
             }
+            Question::IsProxy { key } => return Ok(Ok(vec![self.proxies.has(key).into()].into())),
             Question::Time { keeper, since_1970 } => {
                 self.clocks.note(keeper, since_1970);
                 return Ok(Ok(Bytes::new()));

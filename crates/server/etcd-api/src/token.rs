@@ -1,6 +1,8 @@
 //! `etcd grpc-proxy` forwards no metadata but `token`, which is for etcd's passwords. So ours may
 //! also come in there, as in a URL's query: `blindlog-request-id=...&blindlog-shard=1`.
 
+use std::time::Duration;
+
 use etcd_proto::RequestOp;
 use etcd_proto::request_op::Request::RequestRange;
 use http::{HeaderName, HeaderValue, Request};
@@ -8,9 +10,13 @@ use paxos::ShardId;
 use tonic::Status;
 
 use crate::Api;
-use crate::metadata::SHARD;
+use crate::connection::Connection;
+use crate::metadata::{Metadata, NamedShard, SHARD};
 
 const NAMES: [&str; 3] = ["blindlog-request-id", SHARD, "blindlog-user"];
+
+/// It delays a Compact that is sent to a keeper itself too, on a connection that is so new.
+const COMPACT_PATIENCE: Duration = Duration::from_millis(250);
 
 /// Marks a call that has its shard only in its token.
 pub const SHARD_IS_UNPACKED: &str = "blindlog-shard-is-unpacked";
@@ -40,6 +46,28 @@ pub fn is_cached(request: &records::Request) -> bool {
     match request {
         records::Request::Txn(txn) => txn.success.iter().chain(&txn.failure).any(is_range),
         request => matches!(request, records::Request::Range(_)),
+    }
+}
+
+impl Connection {
+    /// After a Compact, the proxy itself calls the earlier revisions of every shard compacted. It may
+    /// also have dropped the shard that its client named.
+    pub async fn check_compact(&self, metadata: &Metadata) -> Result<(), Status> {
+        let is_refused = match metadata.shard {
+            _ if self.api.cluster.shards().len() == 1 => false,
+            NamedShard::InToken(_) => true,
+            NamedShard::None => {
+                metadata.library.may_be_proxy() && self.has_key_of_proxy(COMPACT_PATIENCE).await
+            }
+            NamedShard::Number(_) | NamedShard::Unreadable => false,
+        };
+        match is_refused {
+            true => Err(Status::failed_precondition(
+                "blindlog: etcd's proxy would take one shard's Compact for that of all; send it to a \
+                 keeper itself, with blindlog-shard or with a certificate that no proxy uses",
+            )),
+            false => Ok(()),
+        }
     }
 }
 

@@ -50,6 +50,11 @@ impl Library {
         }
     }
 
+    /// Whether `etcd grpc-proxy` has these headers.
+    pub fn may_be_proxy(self) -> bool {
+        matches!(self, Self::Sound | Self::Bare)
+    }
+
     /// An error if the call must end instead. Python's etcd3 ignores a cancellation that has no
     /// `compact_revision`, and would wait on that watch for ever.
     pub fn check_last(self, last: &WatchResponse) -> Result<(), Status> {

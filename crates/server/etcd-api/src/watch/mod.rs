@@ -55,6 +55,7 @@ use crate::metadata::NamedShard;
 use crate::not_grpc::Fault;
 use crate::pool::{Grant, Pool, Room};
 use crate::receipt::Receipt;
+use crate::remote::TELLING_INTERVAL;
 use crate::rights::Need;
 pub use library::{GATEWAY_AGENT, Library};
 use parcel::{Parcel, Parcels};
@@ -211,9 +212,7 @@ pub async fn serve(
         connection: connection.clone(),
         requires_leader,
         library,
-        may_be_proxy: AtomicBool::new(
-            matches!(library, Library::Sound | Library::Bare) && !requires_leader,
-        ),
+        may_be_proxy: AtomicBool::new(library.may_be_proxy() && !requires_leader),
         user,
         shard,
         outbox,
@@ -663,7 +662,10 @@ impl Call {
 
     /// Tells that a watch has ended or was refused. An error ends the call, in its place or after it.
     async fn tell_last(&self, shard: ShardId, last: WatchResponse) -> Result<(), Status> {
-        if self.library() == Library::Proxy {
+        if proxy::drops(&last)
+            && self.may_be_proxy.load(Relaxed)
+            && self.connection.has_key_of_proxy(TELLING_INTERVAL).await
+        {
             for response in proxy::in_place_of(last) {
                 self.tell(shard, response, None).await;
             }

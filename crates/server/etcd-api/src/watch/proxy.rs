@@ -10,15 +10,19 @@ use std::time::Duration;
 
 use etcd_proto::{ResponseHeader, WatchCreateRequest, WatchResponse};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use records::leases::HOME;
+use store::ClientId;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Api;
+use crate::connection::Connection;
 use crate::remote::{Question, TELLING_INTERVAL};
 
 /// The proxy goes on from the next revision, which must not overflow.
 const AHEAD_OF_ALL: i64 = i64::MAX - 2;
 /// Outlasts a failover of its probe.
 const KNOWN_FOR: Duration = Duration::from_mins(1);
+const LOOKING_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The keys of the certificates that proxies use, and when each was last heard of.
 #[derive(Default)]
@@ -57,6 +61,32 @@ impl Api {
             }
         }
     }
+
+    async fn another_knows(&self, key: u64, client: ClientId) -> bool {
+        let asking =
+            timeout(TELLING_INTERVAL / 4, self.ask(HOME, client, Question::IsProxy { key }));
+        self.is_upgraded() && matches!(asking.await, Ok(Ok(Ok(answer))) if answer[..] == [1])
+    }
+}
+
+impl Connection {
+    /// For a rare answer that would go wrong behind a proxy. One that has just started sends its probe
+    /// beside its clients' calls, so that may come for so long after this connection's first.
+    pub async fn has_key_of_proxy(&self, patience: Duration) -> bool {
+        let (api, key) = (&self.api, self.caller.proof.cert.key.0);
+        loop {
+            let age = self.first_call_at().elapsed();
+            // A keeper without a seat is told of no proxy, and one that has just started not yet.
+            let must_ask = age < TELLING_INTERVAL || api.host.shards().is_empty();
+            if api.proxies.has(key) || must_ask && api.another_knows(key, self.quota.client).await {
+                return true;
+            }
+            if age >= patience {
+                return false;
+            }
+            sleep(LOOKING_INTERVAL).await;
+        }
+    }
 }
 
 /// Whether this is the watch by which the proxy notices a lost leader. Nothing else in its calls
@@ -70,11 +100,12 @@ pub fn may_have_sent(watch: &WatchCreateRequest) -> bool {
     watch.prev_kv && watch.progress_notify && watch.filters.is_empty() && !watch.fragment
 }
 
-/// What to send for a refusal or a cancellation. Those that etcd would make too stay as they are.
+/// Whether a refusal or a cancellation needs another form. Those that etcd would make too do not.
+pub fn drops(last: &WatchResponse) -> bool {
+    !last.cancel_reason.is_empty()
+}
+
 pub fn in_place_of(last: WatchResponse) -> Vec<WatchResponse> {
-    if last.cancel_reason.is_empty() {
-        return vec![last];
-    }
     // Far above the ids of watches that were made.
     let watch_id = if last.created { rand::random_range(1 << 52..1 << 62) } else { last.watch_id };
     let created = WatchResponse { watch_id, created: true, ..Default::default() };

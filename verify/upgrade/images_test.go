@@ -9,39 +9,43 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-// Open bug BK21. Before `upgrade` no notes are counted, as in the two seconds between a follower's.
-func TestImagesAreNoticedThoughNoNoteWasCountedAndTheHistoryIsCompacted(t *testing.T) {
-	c := unpack(t, "testdata/695f1ae6/features.tar.xz")
-	backUp := func() (string, error) {
-		return c.Site.Run(append([]string{"backup", "--config", c.Config()}, c.Backup("--to")...)...)
+// BK21. Before `upgrade` no notes are counted, as in the two seconds between a follower's. The history
+// is compacted past the backup's revision, or just at it.
+func TestABackupKeepsNoValueOfALostHistoryThatIsCompactedAway(t *testing.T) {
+	for _, laterPuts := range []int{7, 0} {
+		t.Run(fmt.Sprint(laterPuts), func(t *testing.T) { backUpTwoHistories(t, laterPuts) })
 	}
-	live := func(puts int, then func(client *clientv3.Client, revision int64)) {
+}
+
+func backUpTwoHistories(t *testing.T, laterPuts int) {
+	const key = "ward/1/dose"
+	c := unpack(t, "testdata/695f1ae6/features.tar.xz")
+	live := func(value string, then func(client *clientv3.Client, revision int64)) {
 		c.serve(Nodes...)
 		client, err := c.Client("client", Keepers...)
 		c.must(err)
 		defer client.Close()
-		var last *clientv3.PutResponse
-		for number := range puts {
-			c.must(Persist(c.Context(), func() (err error) {
-				last, err = client.Put(c.Context(), fmt.Sprint("ward/", puts, "/", number), "")
-				return err
-			}))
-		}
-		then(client, last.Header.Revision)
-		c.End(syscall.SIGTERM, Nodes...)
+		then(client, c.do(client, clientv3.OpPut(key, value)).Put().Header.Revision)
+		c.End(syscall.SIGKILL, Nodes...)
 	}
-	mustBackUp := func(*clientv3.Client, int64) { _, err := backUp(); c.must(err) }
-	live(1, mustBackUp)
+	live("common", func(*clientv3.Client, int64) { c.backUp() })
 	c.must(Shell(`cp -a --sparse=always "$1/machines" "$1/image"`, c.Dir))
-	live(3, mustBackUp)
+	live("lost", func(*clientv3.Client, int64) { c.backUp() })
 	c.must(Shell(`rm -r "$1/machines" && mv "$1/image" "$1/machines"`, c.Dir))
-	live(10, func(client *clientv3.Client, revision int64) {
+	live("kept", func(client *clientv3.Client, revision int64) {
+		for range laterPuts {
+			revision = c.do(client, clientv3.OpPut("ward/1/other", "")).Put().Header.Revision
+		}
 		_, err := client.Compact(c.Context(), revision)
 		c.must(err)
-		if said, err := backUp(); err == nil {
-			t.Error("the backup went on with another history")
-		} else if !strings.Contains(said, "choose another place") {
-			t.Fatal(err)
+		said, err := c.Site.Run(append([]string{"backup", "--config", c.Config()}, c.Backup("--to")...)...)
+		if err != nil && strings.Contains(said, "choose another place") {
+			return
+		}
+		c.must(err)
+		c.must(c.Administer(append([]string{"restore", "--yes", "--prefix=ward/1/"}, c.Backup("--from")...)...))
+		if value := string(c.do(client, clientv3.OpGet(key)).Get().Kvs[0].Value); value != "kept" {
+			t.Errorf("the backup has the value %q", value)
 		}
 	})
 }

@@ -36,8 +36,10 @@ pub(crate) fn execute(
     // A salvaged store still has the rows of the lost cluster, under another id.
     let key = [&[BACKUP][..], &log_id.to_be_bytes(), &news.backup_id.to_be_bytes()].concat();
     let own = tx.get(&key)?.map(|row| decode(Some(row))).transpose()?;
-    if is_upgraded && news.through_ms != 0 && !tx.is_held() {
-        note.count = own.map_or(0, |it| it.count) + 1;
+    let count = own.map_or(0, |it| it.count) + 1;
+    // A count that has gone back stays there, so that no number of tries can make it up.
+    if is_upgraded && (1..=count).contains(&news.count) && !tx.is_held() {
+        note = BackupNote { count, ..own.filter(|_| news.through_ms == 0).unwrap_or(note) };
         tx.put(&key, &note.encode_to_vec(), Bytes::new());
     } else {
         note = own.unwrap_or(note);

@@ -55,6 +55,8 @@ pub struct Entry {
     pub(crate) note_counts: Vec<u64>,
     /// All other times in an entry are dates, which these tell from what the clocks showed.
     pub(crate) setbacks: Setbacks,
+    /// By shard, the last revision that its count of notes vouches for.
+    pub(crate) proven: Vec<i64>,
 }
 
 /// Begins with a full copy, and needs nothing that is older.
@@ -228,8 +230,8 @@ impl Entry {
     }
 
     /// Gives up a shard's changes up to `revision`, and begins a scan that stores only the values
-    /// which are missing. The draft must have no packs yet.
-    pub(crate) fn skip_to(&mut self, shard: usize, revision: i64) {
+    /// which are missing, or later than the `proven` revision. The draft must have no packs yet.
+    pub(crate) fn skip_to(&mut self, shard: usize, revision: i64, proven: i64) {
         assert!(self.packs.is_empty());
         let start = Start { generation: self.generation().first, entry: self.number, revision };
         let shard = &mut self.shards[shard];
@@ -237,7 +239,7 @@ impl Entry {
         let (mut held, below) =
             shard.scan.take().map_or((Vec::new(), None), |it| (it.held, Some(it.next)));
         held.retain(|older| below.as_ref().is_some_and(|key| older.covers(key)));
-        held.push(Held { below, revision: shard.revision });
+        held.push(Held { below, revision: shard.revision.min(proven) });
         shard.scan = Some(Scan { start, next: Bytes::new(), held, pages });
         (shard.base, shard.revision, self.spans.is_open) = (None, revision, false);
     }

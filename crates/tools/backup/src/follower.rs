@@ -60,6 +60,7 @@ impl Follower {
     /// Ends only by failing.
     pub async fn run(self, progress: Progress) -> Result<()> {
         let Progress { revision, dated, through, scan, next_page, .. } = progress;
+        self.source.check_evidence(revision, &self.lineages[self.shard].trusted).await?;
         let changes = spawn(self.clone().follow(revision, dated.max(through.next())));
         tokio::try_join!(
             changes,
@@ -122,7 +123,8 @@ impl Follower {
         let Self { clock, lineages, shard, .. } = self.clone();
         let landmark = lineages[shard].landmark.lock().clone();
         assert_eq!(landmark.revision(), revision);
-        let changes = self.source.changes_in_stretches(landmark).map_ok(move |changes| {
+        let trusted = lineages[shard].trusted.clone();
+        let changes = self.source.changes_in_stretches(landmark, trusted).map_ok(move |changes| {
             lineages[shard].landmark.lock().pass(&changes);
             let arrived = clock.now().next();
             Vec::from_iter(changes.into_iter().map(|change| {

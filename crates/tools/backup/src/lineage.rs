@@ -4,15 +4,20 @@
 //! |---|---|
 //! | emptied | another id of its log |
 //! | put back from images | a lower count of this backup's notes, or other changes at the [`Landmark`] |
+//!
+//! Images from after the last counted note show by neither, once the landmark is compacted. So the
+//! backup then takes a difference, which stores every value again that is later than the last *proven*
+//! revision: one that the shard had before it counted a note, and still had afterwards.
 
 use std::pin::pin;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::SeqCst};
 
 use anyhow::Result;
 use etcd_proto::BackupNote;
 use futures_util::StreamExt;
 use parking_lot::Mutex;
-use transfer::Landmark;
+use transfer::{Landmark, Source};
 
 use crate::{Archive, Entry, Refusal};
 
@@ -23,6 +28,11 @@ pub struct Lineage {
     /// Zero if unknown.
     log_id: AtomicU64,
     note_count: AtomicU64,
+    proven: AtomicI64,
+    /// The proven revision, or a later one from which this try has begun to scan the shard anew.
+    pub trusted: Arc<AtomicI64>,
+    /// The revision of the last landmark that was checked for a proof.
+    tried: AtomicI64,
     pub landmark: Mutex<Landmark>,
     /// The revision of the landmark that was stored last.
     stored: Mutex<Option<i64>>,
@@ -46,9 +56,13 @@ impl Lineage {
                 }
             }
         }
+        let proven = |shard| draft.proven.get(shard).copied().unwrap_or(0);
         let lineage = |(shard, landmark): (usize, Option<Landmark>)| Self {
             log_id: draft.shards[shard].log_id.into(),
             note_count: draft.note_counts.get(shard).copied().unwrap_or(0).into(),
+            proven: proven(shard).into(),
+            trusted: Arc::new(proven(shard).into()),
+            tried: proven(shard).into(),
             landmark: landmark.unwrap_or_default().into(),
             stored: None.into(),
         };
@@ -65,24 +79,52 @@ impl Lineage {
             (has_moved || repeats).then(|| landmark.clone())
         };
         draft.landmarks = all.iter().map(due).collect();
-        draft.note_counts = all.iter().map(|it| it.note_count.load(Relaxed)).collect();
+        // Before the counts, which must include the notes that prove them.
+        draft.proven = all.iter().map(Self::proven).collect();
+        draft.note_counts = all.iter().map(|it| it.note_count.load(SeqCst)).collect();
         for (progress, lineage) in draft.shards.iter_mut().zip(all) {
-            progress.log_id = lineage.log_id.load(Relaxed);
+            progress.log_id = lineage.log_id.load(SeqCst);
         }
     }
 
-    /// Passes on the shard's answer to a note, or `None` if that shows another history.
-    pub async fn judge(
-        &self,
-        answer: impl Future<Output = Result<BackupNote>>,
-    ) -> Result<Option<BackupNote>> {
-        let (log_id, count) = (self.log_id.load(Relaxed), self.note_count.load(Relaxed));
-        let note = answer.await?;
+    pub fn proven(&self) -> i64 {
+        self.proven.load(SeqCst)
+    }
+
+    /// The backup follows from this present revision on, and goes by no earlier change.
+    pub fn begin_at(&self, revision: i64) {
+        *self.landmark.lock() = revision.into();
+        self.trusted.store(revision, SeqCst);
+    }
+
+    /// Has the shard count `note`, which proves what has been followed. Returns as [`Self::ask`] does.
+    pub async fn tell(&self, source: &Source, note: BackupNote) -> Result<Option<BackupNote>> {
+        let (landmark, trusted) = (self.landmark.lock().clone(), self.trusted.load(SeqCst));
+        let count = self.note_count.load(SeqCst) + 1;
+        let answer = self.ask(source, BackupNote { count, ..note }).await?;
+        if answer.is_some_and(|it| it.count >= count) {
+            self.proven.fetch_max(trusted, SeqCst);
+            let revision = landmark.revision();
+            if revision > trusted.max(self.tried.load(SeqCst)) {
+                if source.check_history(&landmark).await? {
+                    self.proven.fetch_max(revision, SeqCst);
+                    self.trusted.fetch_max(revision, SeqCst);
+                }
+                self.tried.store(revision, SeqCst);
+            }
+        }
+        Ok(answer)
+    }
+
+    /// Returns the shard's answer to a note, or `None` if that shows another history.
+    pub async fn ask(&self, source: &Source, note: BackupNote) -> Result<Option<BackupNote>> {
+        let (log_id, count) = (self.log_id.load(SeqCst), self.note_count.load(SeqCst));
+        let note = source.note_backup(note).await?;
         if log_id != 0 && note.log_id != log_id || note.count < count {
             return Ok(None);
         }
-        self.log_id.store(note.log_id, Relaxed);
-        self.note_count.fetch_max(note.count, Relaxed);
+        self.log_id.store(note.log_id, SeqCst);
+        self.note_count.fetch_max(note.count, SeqCst);
         Ok(Some(note))
     }
 }

@@ -20,17 +20,33 @@ pub struct Notifier {
 }
 
 impl Notifier {
-    /// `reach` is the backup's end, and when it will be stale. Without it, the notes are only read.
+    /// `reach` is the backup's end, and when it will be stale. Without it, those stay as they are.
     pub fn tell(&self, reach: Option<(Time, Time)>) -> Vec<BoxFuture<'_, Result<BackupNote>>> {
         let (Time(through_ms), Time(stale_ms)) = reach.unwrap_or_default();
+        let note = BackupNote { through_ms, stale_ms, ..self.blank_note() };
+        self.in_each_shard(|lineage, source| lineage.tell(source, note).boxed())
+    }
+
+    pub fn read(&self) -> Vec<BoxFuture<'_, Result<BackupNote>>> {
+        let note = self.blank_note();
+        self.in_each_shard(|lineage, source| lineage.ask(source, note).boxed())
+    }
+
+    fn blank_note(&self) -> BackupNote {
         // It counts only if the log has none yet.
         let log_id = rand::random_range(1..=u64::MAX);
-        let note = BackupNote { log_id, through_ms, stale_ms, backup_id: self.backup_id, count: 0 };
-        let told = self.sources.iter().zip(&*self.lineages).map(|(source, lineage)| async move {
-            let answer = lineage.judge(source.note_backup(note)).await?;
-            Ok(answer.ok_or_else(|| Refusal::OtherCluster(self.place.clone()))?)
-        });
-        told.map(FutureExt::boxed).collect()
+        BackupNote { log_id, backup_id: self.backup_id, ..Default::default() }
+    }
+
+    fn in_each_shard<'a>(
+        &'a self,
+        send: impl Fn(&'a Lineage, &'a Source) -> BoxFuture<'a, Result<Option<BackupNote>>>,
+    ) -> Vec<BoxFuture<'a, Result<BackupNote>>> {
+        let answers = self.lineages.iter().zip(&self.sources).map(|(it, source)| send(it, source));
+        let judge = |answer: Result<Option<_>>| {
+            Ok(answer?.ok_or_else(|| Refusal::OtherCluster(self.place.clone()))?)
+        };
+        answers.map(|it| it.map(judge).boxed()).collect()
     }
 }
 

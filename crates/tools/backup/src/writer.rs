@@ -251,6 +251,13 @@ impl Writer {
         };
         self.lineages = Lineage::load(&self.archive, &self.draft).await?.into();
         self.check_logs().await?;
+        if self.draft.number == 0 {
+            self.lineages
+                .iter()
+                .zip(&self.draft.shards)
+                .for_each(|(it, shard)| it.begin_at(shard.revision));
+            try_join_all(self.notifier().tell(None)).await?;
+        }
         _ = self.config.fetch().await;
         self.clock.stay_after(self.draft.latest_time());
         self.allow_for_setback().await?;
@@ -309,7 +316,7 @@ impl Writer {
 
     /// Refuses a cluster that has begun again, or gone back, under the same configuration.
     async fn check_logs(&mut self) -> Result<()> {
-        let notes = try_join_all(self.notifier().tell(None)).await?;
+        let notes = try_join_all(self.notifier().read()).await?;
         let noted = self.draft.noted_end(&notes);
         for (shard, revision) in self.draft.shards.iter().zip(self.revisions().await?) {
             ensure!(revision >= shard.revision, OtherHistory(shard.revision));
@@ -497,7 +504,10 @@ impl Writer {
             "Shard {shard} has dropped history that the backup lacks. Taking a difference: the \
              times from {since} until that is finished cannot be restored."
         ));
-        self.draft.skip_to(shard, self.sources[shard].revision().await?);
+        let (revision, lineage) = (self.sources[shard].revision().await?, &self.lineages[shard]);
+        self.draft.skip_to(shard, revision, lineage.proven());
+        lineage.begin_at(revision);
+        try_join_all(self.notifier().tell(None)).await?;
         Ok(())
     }
 

@@ -5,6 +5,8 @@
 //! of watches that start 1,000 revisions apart.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -52,6 +54,8 @@ struct Watch<'a> {
     responses: Option<(Streaming<WatchResponse>, Opened)>,
     /// Whether its first events come from the source's history.
     began_behind: bool,
+    /// For [`Source::check_evidence`], each time that it is opened.
+    trusted: Option<&'a AtomicI64>,
 }
 
 /// Among the changes of [one shard](Source::of_shard), one without a key stands for a revision that an
@@ -101,13 +105,14 @@ impl Source {
 
     /// Like [`Self::changes`], for [one shard](Self::of_shard). One watch gets 12 MiB for each round
     /// trip to the acceptors, so the next stretches of revisions have their own, even before they exist.
-    pub fn changes_in_stretches(&self, after: impl Into<Landmark>) -> Rows {
-        let (source, landmark) = (self.clone(), after.into());
+    /// It also fails if it must resume [without evidence](Self::check_evidence).
+    pub fn changes_in_stretches(&self, landmark: Landmark, trusted: Arc<AtomicI64>) -> Rows {
+        let source = self.clone();
         let starts = (landmark.revision()..).step_by(STRETCH_REVISIONS as usize);
         let mut stretches = starts.map(move |after| {
-            let (source, last) = (source.clone(), after + STRETCH_REVISIONS);
+            let (source, trusted, last) = (source.clone(), trusted.clone(), after + STRETCH_REVISIONS);
             let changes = async_stream::try_stream! {
-                let mut watch = Watch::between(&source, after, last);
+                let mut watch = Watch { trusted: Some(&trusted), ..Watch::between(&source, after, last) };
                 while watch.reached < last {
                     yield watch.next().await?;
                 }
@@ -195,6 +200,7 @@ impl<'a> Watch<'a> {
             last: source.shard.and(Some(last)),
             responses: None,
             began_behind: false,
+            trusted: None,
         }
     }
 
@@ -247,6 +253,10 @@ impl<'a> Watch<'a> {
         let (created, responses) = self.source.watch(create, stream::pending).await?;
         self.began_behind = created.header.is_none_or(|it| it.revision >= start_revision);
         self.responses = Some((responses, (asked, Instant::now())));
+        let has_come = created.header.is_some_and(|it| it.revision >= self.reached);
+        if let Some(trusted) = self.trusted.filter(|_| has_come) {
+            self.source.check_evidence(self.reached, trusted).await?;
+        }
         Ok(())
     }
 }

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::pin::pin;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use anyhow::{Result, bail};
 use futures_util::{Stream, TryStreamExt};
@@ -85,8 +86,9 @@ impl Landmark {
 
 impl Source {
     /// Fails with [`OtherHistory`] if the source has been put back to before `landmark`. Revisions that
-    /// it has compacted show nothing either way.
-    pub async fn check_history(&self, landmark: &Landmark) -> Result<()> {
+    /// it has compacted show nothing either way. Returns whether it still had the last.
+    pub async fn check_history(&self, landmark: &Landmark) -> Result<bool> {
+        let mut has_last = false;
         if !landmark.revisions.is_empty() {
             let mut replay = pin!(self.replay(landmark.base(), landmark.revision));
             while let Some(changes) = replay.try_next().await? {
@@ -95,7 +97,17 @@ impl Source {
                 {
                     bail!(OtherHistory(other.mod_revision));
                 }
+                has_last = changes.last().is_some_and(|it| it.mod_revision == landmark.revision);
             }
+        }
+        Ok(has_last)
+    }
+
+    /// Fails as compacted if nothing could show that `revision` is the one that was copied: the source
+    /// has dropped its changes, and it is later than the `trusted` one.
+    pub async fn check_evidence(&self, revision: i64, trusted: &AtomicI64) -> Result<()> {
+        if revision > trusted.load(Relaxed) {
+            self.check_kept(revision - 1).await?;
         }
         Ok(())
     }

@@ -41,15 +41,18 @@ fn a_salvaged_store_has_no_backup() {
 #[test]
 fn another_backup_changes_neither_the_count_nor_the_end_of_this_one() {
     let mut rig = Rig::new(FOREVER);
-    let mut tell = |backup_id, through_ms| {
-        let (note, mut command) =
-            (BackupNote { log_id: 7, through_ms, backup_id, ..Default::default() }, Vec::new());
+    let mut tell = |backup_id, count, through_ms| {
+        let note = BackupNote { log_id: 7, through_ms, backup_id, count, ..Default::default() };
+        let mut command = Vec::new();
         records::note_backup(&note, &mut command);
         let reply = rig.execute(vec![command.into()]).remove(0).unwrap();
         let note = LoadResponse::decode(reply).unwrap().backup.unwrap();
         (note.backup_id, note.count, note.through_ms)
     };
-    tell(1, 100);
-    assert_eq!([200, 300].map(|it| tell(2, it)), [(2, 1, 200), (2, 2, 300)]);
-    assert_eq!([tell(1, 0), tell(3, 0)], [(1, 1, 100), (2, 0, 300)]);
+    tell(1, 1, 100);
+    assert_eq!([tell(2, 1, 200), tell(2, 2, 300)], [(2, 1, 200), (2, 2, 300)]);
+    assert_eq!([tell(1, 0, 0), tell(3, 0, 0)], [(1, 1, 100), (2, 0, 300)]);
+    assert_eq!(tell(1, 2, 0), (1, 2, 100));
+    // BK21: the shard has been put back by one note.
+    assert_eq!([tell(1, 4, 400), tell(1, 4, 400)], [(1, 2, 100); 2]);
 }

@@ -70,7 +70,8 @@ impl World {
             }
             95..98 => {
                 self.commit().await;
-                self.draft.skip_to(shard, self.moment(shard).revision);
+                let revision = self.moment(shard).revision;
+                self.draft.skip_to(shard, revision, revision - self.now.0 as i64 % 4);
                 self.commit().await;
             }
             98 if self.draft.is_generation_whole() => {

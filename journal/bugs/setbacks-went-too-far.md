@@ -1,4 +1,4 @@
-# The fix for clocks that go back trusted one clock, and missed small steps (TL1 to TL4)
+# The fix for clocks that go back trusted one clock, and missed small steps (TL1 to TL4, TO2 to TO4)
 
 **Who found it.** An independent check of [that fix](a-backup-whose-end-was-in-the-future.md), which caused TL1, TL3 and half of TL2.
 
@@ -7,10 +7,30 @@
 | TL1 | With one keeper up, a run whose own clock was a month ahead pruned a fresh copy. | The fix ignored a lone keeper. | It holds the time back again. |
 | TL2 | A run whose own clock was behind cost earlier times, and dated its changes too early. | One clock counted as a setback, and dated changes. | A setback takes two clocks. A clock that is behind the last date leaves the dating to the keeper. |
 | TL3 | After a setback, 0.2.0's `restore --at` gave old values. | It takes dates for times. | Setbacks are stored only after `upgrade`. |
-| TL4 | Clocks were ahead by less than the pause between two runs, and `--at` lacked later writes. | No run saw them go back. | A change that was written well before the backup's end, and is not in it, takes those times off the list. 0.2.0 reads that list too. |
+| TL4 | Clocks were ahead by less than the pause between two runs, and `--at` lacked later writes. | No run saw them go back. | See below. |
 
-**Tests.** `TestATimeThatWouldLackAChangeIsRefused`, and two in `clock.rs`. TL3 and the dating of TL2 were checked only by hand, on real processes.
+**Tests.** `TestATimeThatWouldLackAChangeIsRefused`, and two in `clock.rs`. `TestNoSetbackIsStoredBeforeTheUpgrade` shows TL3, and `TestARunWhoseOwnClockIsBehindDatesNoChangeEarly` the dating of TL2 and TO4.
 
 **What is left.** Changes that are written or read while most keepers' clocks are wrong get wrong dates, as the manual says.
 
 **A wrong guess.** The first form of TL4's fix took every change for dated. What stands in for an erased revision is not, so one erasure took all times off the list. `TestCommandsInAnyOrderLeaveWhatTheModelHas` caught that.
+
+## The uptime
+
+**Who found it.** An independent check of TL4's first fix, which took a change that a keeper dated before the backup's end for proof that the end had been ahead.
+
+| id | how it showed | cause |
+|---|---|---|
+| TO2 | One keeper led for a moment with a wrong clock, and the next run gave up rightly dated times for good. | A keeper's date is no proof. |
+| TO3 | After a Compact, the spoilt times stayed. | A difference reads no change. |
+| TO4 | A run whose own clock was behind by less than the pause dated changes too early. | It was compared only with the last date. |
+
+**Fix.** An entry has the machine's boot id and uptime from when its end was reached. That says what time it must be now, whatever the changes' dates. If two clocks show less, the end was ahead by that much,
+and just those times are given up. If only this machine's does, the keepers date the changes. 0.2.0 reads the list of times too.
+
+**Test.** `the_end_was_ahead_only_if_two_clocks_and_the_uptime_say_so`, and those above. **Cost.** 35 bytes an entry.
+
+## What is still open
+
+After a reboot, or on another machine, nothing tells how long ago the last run was. Its lead then shows only if it is longer than the pause, and only after `upgrade`.
+A keeper's date cannot stand in, as TO2 shows, nor can a folder's file times, which are by the same wrong clock. `an_end_that_was_ahead_shows_after_a_reboot` is expected to fail.

@@ -59,6 +59,27 @@ func TestATimeThatWouldLackAChangeIsRefused(t *testing.T) {
 	v.restore(s, "--prefix=patient/", "--at", at).fails("cannot restore")
 }
 
+// TL2, TO4. A lone keeper does not put the time forward.
+func TestARunWhoseOwnClockIsBehindDatesNoChangeEarly(t *testing.T) {
+	t.Parallel()
+	s, v := startSite(t, cluster.Options{}), newVault(t)
+	leader, err := s.Leader()
+	must(t, err)
+	s.Keepers().Except(leader).Kill()
+	s.admit(0, 1)
+	v.backUp(s).succeeds(upToDate)
+	// The first is behind the backup's end, and the second only behind the present.
+	for patient, lag := range []time.Duration{time.Hour, 4 * time.Second} {
+		time.Sleep(min(lag, 4*time.Second))
+		at := quietMoment()
+		time.Sleep(time.Second)
+		s.admit(patient+1, patient+2)
+		v.withClock(-lag).backUp(s).succeeds(upToDate)
+		v.backUp(s).succeeds(upToDate)
+		v.restore(s, "--prefix=patient/", "--at", at).fails("10 deleted")
+	}
+}
+
 func (s site) restartKeepers(env []string) {
 	s.Keepers().Kill()
 	for _, keeper := range s.Keepers() {

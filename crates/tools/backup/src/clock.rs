@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use transfer::Source;
 
 use crate::Time;
+use crate::uptime::Uptime;
 
 /// Calls go to the keepers in turn, so this is three from each.
 pub const READINGS: usize = 9;
@@ -25,7 +26,22 @@ pub struct Clock {
     readings: Mutex<HashMap<String, Reading>>,
     last: Mutex<Time>,
     lead: Mutex<Duration>,
-    misdated: Mutex<Option<(Time, Time)>>,
+    end: Mutex<Option<End>>,
+}
+
+/// The backup had reached `date` so long `ago`, when this was `noted`.
+#[derive(Clone, Copy)]
+struct End {
+    date: Time,
+    ago: Duration,
+    noted: Instant,
+    lacks_earlier_change: bool,
+}
+
+impl End {
+    fn of(date: Time, ago: Duration) -> Self {
+        Self { date, ago, noted: Instant::now(), lacks_earlier_change: false }
+    }
 }
 
 /// A keeper's clock showed `time` between the two instants.
@@ -71,33 +87,43 @@ impl Clock {
         *self.lead.lock() = lead;
     }
 
-    /// The last tick, if the clocks have been set back from it. One clock alone does not show that.
+    /// The last tick, if the clocks have been set back from it.
     pub fn set_back_from(&self) -> Option<Time> {
         let last = *self.last.lock();
-        let is_behind = |date: Time| date + SETBACK_MIN < last;
+        self.are_behind(last - SETBACK_MIN, false).then_some(last)
+    }
+
+    /// The backup's end, and when it was reached.
+    pub fn note_end(&self, reached: Option<(Time, Uptime)>) {
+        *self.end.lock() = reached.and_then(|(date, at)| Some(End::of(date, at.elapsed()?)));
+    }
+
+    /// A change that the backup lacks was `written` before this date, by a keeper's clock.
+    pub fn note_change(&self, written: Time) {
+        if let Some(end) = &mut *self.end.lock() {
+            end.lacks_earlier_change |= written + DATE_ERROR_MAX < end.date;
+        }
+    }
+
+    /// It is at least this late, unless the backup's end was dated by clocks that were ahead.
+    pub fn expected(&self) -> Time {
+        self.end.lock().map_or(Time::default(), |it| it.date + it.ago + it.noted.elapsed())
+    }
+
+    /// By how much they were, if the clocks show that now.
+    pub fn lead_of_end(&self) -> Option<Duration> {
+        // Keepers of release 0.2.0 tell the time only by the dates of changes.
+        let has_witness = self.readings.lock().is_empty()
+            && self.end.lock().is_some_and(|it| it.lacks_earlier_change);
+        let expected = self.expected();
+        self.are_behind(expected - DATE_ERROR_MAX, has_witness).then(|| expected.since(self.now()))
+    }
+
+    /// One clock alone does not show that.
+    fn are_behind(&self, date: Time, has_witness: bool) -> bool {
         let clocks = self.keepers_times().into_iter().chain([Time::now()]);
-        let witnesses = clocks.filter(|&it| is_behind(self.date_of(it))).count();
-        (witnesses >= 2 && is_behind(self.now())).then_some(last)
-    }
-
-    /// For a change that a keeper says was `written` before that date, but that cannot be dated
-    /// before `floor`. An earlier run's clock was ahead then, unless that keeper's is behind.
-    pub fn note_if_misdated(&self, written: Time, floor: Time) {
-        if written + DATE_ERROR_MAX >= floor {
-            return;
-        }
-        let slowest = self.keepers_times().into_iter().min();
-        let lag = slowest.map_or(Duration::ZERO, |it| self.now().since(self.date_of(it)));
-        if written + lag + DATE_ERROR_MAX < floor {
-            let (mut misdated, from) = (self.misdated.lock(), written - DATE_ERROR_MAX);
-            let (earliest, latest) = misdated.get_or_insert((from, floor));
-            (*earliest, *latest) = (from.min(*earliest), floor.max(*latest));
-        }
-    }
-
-    /// The dates at which a restore would lack some of the changes that were noted since the last call.
-    pub fn take_misdated(&self) -> Option<(Time, Time)> {
-        self.misdated.lock().take()
+        let witnesses = clocks.filter(|&it| self.date_of(it) < date).count();
+        witnesses + usize::from(has_witness) >= 2 && self.now() < date
     }
 
     fn keepers_times(&self) -> Vec<Time> {
@@ -160,17 +186,36 @@ mod tests {
         assert!(clock.set_back_from().is_some());
     }
 
-    /// TL4.
+    /// TL4, TO2, TO4.
     #[test]
-    fn an_early_change_counts_as_misdated_unless_a_keepers_clock_explains_it() {
+    fn the_end_was_ahead_only_if_two_clocks_and_the_uptime_say_so() {
         let (clock, own) = (Clock::default(), Time::now());
-        for (lag, is_misdated) in [(Duration::ZERO, true), (DAY, false)] {
-            for (keeper, time) in [("a", own - lag), ("b", own), ("c", own)] {
-                clock.note(keeper, time, Instant::now());
-            }
-            clock.note_if_misdated(own - DAY / 2, own);
-            assert_eq!(clock.take_misdated().is_some(), is_misdated);
-        }
+        let lead_with = |ago, keepers_time| {
+            *clock.end.lock() = Some(End::of(own - DAY, ago));
+            clock.note("a", keepers_time, Instant::now());
+            clock.note_change(own - 300 * DAY);
+            clock.lead_of_end().map(|it| (it + DAY / 2).as_secs() / DAY.as_secs())
+        };
+        assert_eq!(lead_with(DAY, own), None);
+        assert_eq!(lead_with(3 * DAY, own), Some(2));
+        assert_eq!(lead_with(3 * DAY, own + 2 * DAY), None);
+        assert!(clock.expected() > own + DAY);
+    }
+
+    fn shows_an_end_that_was_ahead(reached_at: Uptime) -> bool {
+        let clock = Clock::default();
+        clock.note("a", Time::now(), Instant::now());
+        clock.note_end(Some((Time::now() + DAY, reached_at)));
+        clock.lead_of_end().is_some()
+    }
+
+    /// Open bug TO3.
+    #[test]
+    #[should_panic(expected = "the reboot hid it")]
+    fn an_end_that_was_ahead_shows_after_a_reboot() {
+        let now = Uptime::now().unwrap();
+        assert!(shows_an_end_that_was_ahead(now));
+        assert!(shows_an_end_that_was_ahead(Uptime { boot: 0, ..now }), "the reboot hid it");
     }
 
     #[test]

@@ -15,6 +15,7 @@ use transfer::{Erasures, Landmark};
 use crate::Time;
 use crate::pack::{Contents, Pack};
 use crate::setbacks::Setbacks;
+use crate::uptime::Uptime;
 
 pub type Id = [u8; 16];
 
@@ -57,6 +58,8 @@ pub struct Entry {
     pub(crate) setbacks: Setbacks,
     /// By shard, the last revision that its count of notes vouches for.
     pub(crate) proven: Vec<i64>,
+    /// The end of its spans, and when that was first stored.
+    pub(crate) reached: Option<(Time, Uptime)>,
 }
 
 /// Begins with a full copy, and needs nothing that is older.

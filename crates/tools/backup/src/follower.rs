@@ -115,8 +115,7 @@ impl Follower {
     }
 
     /// A change was written before it arrived here, and before the second that the keeper names.
-    async fn follow(self, revision: i64, floor: Time) -> Result<()> {
-        let mut dated = floor;
+    async fn follow(self, revision: i64, mut dated: Time) -> Result<()> {
         if revision <= 1 {
             self.await_first_change().await?;
         }
@@ -126,16 +125,16 @@ impl Follower {
         let trusted = lineages[shard].trusted.clone();
         let changes = self.source.changes_in_stretches(landmark, trusted).map_ok(move |changes| {
             lineages[shard].landmark.lock().pass(&changes);
-            let arrived = clock.now().next();
+            let (arrived, expected) = (clock.now().next(), clock.expected());
             Vec::from_iter(changes.into_iter().map(|change| {
                 let written = Time::default() + Duration::from_secs(change.written_before);
                 let written = clock.date_of(written);
                 // What stands in for an erased revision has no date.
                 if change.written_before > 0 {
-                    clock.note_if_misdated(written, floor);
+                    clock.note_change(written);
                 }
-                // A clock that is behind the last date says nothing of this one.
-                let is_behind = arrived + DATE_ERROR_MAX < dated;
+                // A clock that is behind an earlier date says nothing of this one.
+                let is_behind = arrived + DATE_ERROR_MAX < dated.max(expected);
                 dated = dated.max(if is_behind { written } else { arrived.min(written) });
                 Row::new(change, dated)
             }))

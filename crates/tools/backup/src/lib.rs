@@ -39,6 +39,7 @@ mod setbacks;
 mod tests;
 mod time;
 mod trail;
+mod uptime;
 mod verify;
 mod writer;
 

@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 use transfer::{Erasures, OtherHistory, Source, flush_trail};
 
 use crate::chain::End;
-use crate::clock::{Clock, READINGS};
+use crate::clock::{Clock, DATE_ERROR_MAX, READINGS};
 use crate::configuration::LatestConfiguration;
 use crate::entry::Id;
 use crate::follower::{Follower, Loaded, Step};
@@ -28,6 +28,7 @@ use crate::lineage::Lineage;
 use crate::notes::Notifier;
 use crate::place::NoFolder;
 use crate::prune::prune;
+use crate::uptime::Uptime;
 use crate::{Archive, Entry, Owners, Place, Refusal, Say, Spans, Time, spawn};
 
 const ENTRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -260,6 +261,7 @@ impl Writer {
         }
         _ = self.config.fetch().await;
         self.clock.stay_after(self.draft.latest_time());
+        self.clock.note_end(self.draft.reached);
         self.allow_for_setback().await?;
         if is_first_try {
             self.began = self.clock.tick().next();
@@ -311,7 +313,22 @@ impl Writer {
         ));
         setbacks.add(sure, latest, present);
         self.clock.set_lead(setbacks.lead());
+        self.draft.reached = None;
+        self.clock.note_end(None);
         Ok(())
+    }
+
+    /// Gives up the times that were still to come when the backup claimed to have reached them.
+    fn review_end(&mut self) {
+        let Entry { reached, spans, .. } = &mut self.draft;
+        if let Some(((end, _), lead)) = reached.zip(self.clock.lead_of_end()) {
+            spans.leave_out(end - lead - DATE_ERROR_MAX, end);
+            *reached = None;
+        }
+        if self.stored.borrow().as_ref().is_some_and(|it| it.entry.spans.end() < spans.end()) {
+            *reached = spans.end().zip(Uptime::now());
+        }
+        self.clock.note_end(*reached);
     }
 
     /// Refuses a cluster that has begun again, or gone back, under the same configuration.
@@ -513,9 +530,7 @@ impl Writer {
 
     async fn commit(&mut self) -> Result<()> {
         self.draft.written = self.clock.now();
-        if let Some((from, to)) = self.clock.take_misdated() {
-            self.draft.spans.leave_out(from, to);
-        }
+        self.review_end();
         if self.is_whole && self.draft.first_needed() <= self.draft.last_whole() {
             self.draft.expire(self.options.keep, self.draft.written);
         }

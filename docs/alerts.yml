@@ -115,10 +115,13 @@ groups:
           summary: The cluster has never been backed up.
 
       - alert: BlindlogAuditTrailIncomplete
-        expr: increase(blindlog_unrecorded_calls_total[1h]) > 0
+        expr: |
+          increase(blindlog_unrecorded_calls_total[1h]) > 0
+          or blindlog_audit_unbroken_since_seconds > time() - 3600
+            and blindlog_audit_unbroken_since_seconds != min_over_time(blindlog_audit_unbroken_since_seconds[30d])
         labels: {severity: ticket}
         annotations:
-          summary: The audit trail lacks some calls to {{ $labels.instance }}, because the log took none of it for too long.
+          summary: The audit trail may lack calls to {{ $labels.instance }}. That keeper has crashed or lost its disk, or the log took none of them for too long.
 
       - alert: BlindlogCertificateExpiring
         expr: blindlog_certificate_expiry_seconds - time() < 30 * 24 * 3600

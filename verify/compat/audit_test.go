@@ -5,6 +5,7 @@ package compat
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os/exec"
 	"slices"
@@ -208,5 +209,52 @@ func TestARunThatCrashesAfterItsFirstAnswerLeavesAMark(t *testing.T) {
 	}
 	if !slices.Contains(methods, "KeeperStarted") || slices.Contains(methods, "KeeperStopped") {
 		t.Fatalf("the trail has %v", methods)
+	}
+}
+
+// K109c
+func TestReadsAndDenialsOutliveACrashOfTheirKeeperWhichRaisesTheAlert(t *testing.T) {
+	t.Parallel()
+	requireCallsAfter(t, func(victim cluster.Nodes) error { victim.Kill(); return nil })
+}
+
+// Open bug K109c. The test above is its control.
+func TestAReadIsInTheTrailThoughItsKeeperLosesItsDisk(t *testing.T) {
+	t.Parallel()
+	requireCallsAfter(t, cluster.Nodes.Wipe)
+}
+
+func requireCallsAfter(t *testing.T, harm func(cluster.Nodes) error) {
+	c := cluster.ForTest(t, cluster.Options{})
+	admit(t, c, table{"name": "client", "read": []string{""}, "write": []string{""}, "admin": true},
+		table{"name": "ward", "read": []string{"p/"}})
+	victim, ward := c.Keepers()[:1], enrol(t, c, "ward")
+	await(t, ward, v3.OpGet("p/0"), nil)
+	unbrokenSince := func() float64 {
+		since, err := victim[0].Metric("audit_unbroken_since_seconds")
+		succeed(t, err)
+		return since
+	}
+	before := unbrokenSince()
+	time.Sleep(time.Until(time.Unix(int64(before)+1, 0)))
+	// So that no page is due before the crash.
+	trail(t, c)
+	await(t, ward, v3.OpGet("p/7/dose"), nil)
+	if _, err := ward.Get(t.Context(), "q/7/dose"); err == nil {
+		t.Fatal("the read was not denied")
+	}
+	succeed(t, errors.Join(harm(victim), victim.Start(), c.AwaitHealthy()))
+	await(t, ward, v3.OpGet("p/0"), nil)
+	if after := unbrokenSince(); before == 0 || after <= before {
+		t.Fatalf("the record of calls is unbroken since %f, and was since %f", after, before)
+	}
+	var found []string
+	for _, line := range trail(t, c, "--client=ward") {
+		if strings.HasSuffix(line.Key, "/dose") && line.Outcome != "unknown" {
+			found = append(found, line.String())
+		}
+	}
+	if !slices.Equal(found, []string{"Range read p/7/dose ok", "Range read q/7/dose denied"}) {
+		t.Fatalf("the trail has not just the two answered calls: %q", found)
 	}
 }

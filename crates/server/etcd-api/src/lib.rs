@@ -141,7 +141,7 @@ pub async fn serve(
     let mut chores = JoinSet::from_iter(shards.map(|it| api.clone().settle_leases(it.id)));
     chores.spawn(api.clone().tell_the_time());
     let mut port = Arrivals::open(api.clone()).await?;
-    let scribe = audit::Scribe::start(api.host.clone(), api.flushes.clone());
+    let scribe = audit::Scribe::start(api.host.clone(), api.flushes.clone()).await?;
     let mut connections = JoinSet::new();
     let mut stop = std::pin::pin!(stop);
     let asked_at = loop {

@@ -42,6 +42,7 @@ struct Shared {
     account: store::Account,
     shards: RwLock<BTreeMap<ShardId, Handle>>,
     forwarder: Forwarder,
+    keyring: store::Keyring,
     recorder: trail::Recorder,
     confirmations: Confirmations,
     probes: Confirmations,
@@ -94,6 +95,7 @@ pub async fn prepare<M: StateMachine>(
         account: account.clone(),
         shards: RwLock::default(),
         forwarder: Forwarder::new(&identity),
+        keyring: keyring.clone(),
         recorder: trail::Recorder::default(),
         confirmations: Confirmations::default(),
         probes: Confirmations::default(),
@@ -315,6 +317,11 @@ impl Host {
     /// It holds administrators' changes. The embedder may add to those, and must store them.
     pub fn recorder(&self) -> &trail::Recorder {
         &self.0.recorder
+    }
+
+    /// For the embedder's own files in the data folder.
+    pub fn keyring(&self) -> &store::Keyring {
+        &self.0.keyring
     }
 
     pub fn book_of(&self, cert: &net::CertIdentity) -> Arc<trail::Book> {

@@ -15,7 +15,7 @@ use std::time::Instant;
 
 use prometheus::{Histogram, HistogramVec, IntCounter, IntCounterVec, IntGauge, IntGaugeVec};
 use prometheus::{register_histogram_vec, register_int_counter};
-use prometheus::{register_int_counter_vec, register_int_gauge_vec};
+use prometheus::{register_int_counter_vec, register_int_gauge, register_int_gauge_vec};
 
 pub use disk_calls::{DiskSeconds, longest_disk_call};
 pub use slot_times::{Frontiers, SlotTimes};
@@ -49,6 +49,12 @@ pub static UNRECORDED_CALLS: LazyLock<IntCounter> = LazyLock::new(|| {
     let help =
         "Calls that the audit trail only counts, because the log took none of it for too long.";
     register_int_counter!("blindlog_unrecorded_calls_total", help).expect(UNIQUE)
+});
+
+pub static AUDIT_UNBROKEN_SINCE: LazyLock<IntGauge> = LazyLock::new(|| {
+    let help =
+        "Since when no crash or lost disk of this keeper can have cost the audit trail a call.";
+    register_int_gauge!("blindlog_audit_unbroken_since_seconds", help).expect(UNIQUE)
 });
 
 pub static COMPACTED_BYTES: LazyLock<IntCounter> = LazyLock::new(|| {

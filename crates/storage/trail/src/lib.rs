@@ -18,6 +18,7 @@ mod queue;
 mod recorder;
 mod room;
 mod search;
+mod unstored;
 mod witness;
 
 pub use event::{
@@ -28,6 +29,7 @@ pub use page::{PAGE_BYTES, Page, Who};
 pub use queue::{FOLD, QUEUE, Queue};
 pub use recorder::{Book, Entry, Recorder, Sheet};
 pub use search::{Copied, DISCARDED, Found, Purpose, Query, Search};
+pub use unstored::{Note, Notes, Unstored};
 pub use witness::{Statement, Witness};
 
 use serde::Serialize;

@@ -4,14 +4,16 @@
 //! While it is stalled, memory is bounded by counting events instead of keeping them, first those of the
 //! clients that have made the most.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::UNIX_EPOCH;
 
 use parking_lot::Mutex;
 
-use crate::{Call, Ending, Event, Outcome, Statement, Tally, Who, Witness, encode};
+use crate::{
+    Call, Ending, Event, Note, Notes, Outcome, Statement, Tally, Unstored, Who, Witness, encode,
+};
 
 /// Over a million events: a minute and a half of a keeper's part of the peak.
 const BYTES_MAX: usize = 64 << 20;
@@ -39,6 +41,7 @@ struct Totals {
     unrecorded: AtomicU64,
     is_stalled: AtomicBool,
     serial: AtomicU16,
+    notes: Notes,
 }
 
 pub struct Book {
@@ -48,18 +51,22 @@ pub struct Book {
     is_used: AtomicBool,
     /// The time of the last witnessed call that has ended.
     witnessed_ms: AtomicU64,
+    last_note: AtomicU64,
     all: Arc<Totals>,
 }
 
 #[derive(Default)]
 struct Open {
-    sheets: Vec<Vec<u8>>,
+    /// Each with its number.
+    sheets: Vec<(u64, Vec<u8>)>,
     unrecorded: u64,
 }
 
 /// Some events of one book. They count against its memory until this is dropped.
 pub struct Sheet {
     book: Arc<Book>,
+    /// By which [notes](Note) name it.
+    pub number: u64,
     pub events: Vec<u8>,
 }
 
@@ -75,13 +82,14 @@ pub struct Entry<'a> {
 impl Recorder {
     pub fn book(&self, who: Who) -> Arc<Book> {
         let new = |who: &Who| {
-            let (open, held_bytes, is_used, witnessed_ms) = Default::default();
+            let (open, held_bytes, is_used, witnessed_ms, last_note) = Default::default();
             Arc::new(Book {
                 who: who.clone(),
                 open,
                 held_bytes,
                 is_used,
                 witnessed_ms,
+                last_note,
                 all: self.all.clone(),
             })
         };
@@ -103,13 +111,34 @@ impl Recorder {
                 let (time_ms, tally) = (now_ms(), Tally::Count(unrecorded));
                 let note =
                     encode(&Event { call, ending: Ending { time_ms, tally, ..Ending::default() } });
-                book.hold(note.len());
-                sheets.push(note);
+                sheets.push((book.hold(None, &note), note));
             }
-            all.extend(sheets.into_iter().map(|events| Sheet { book: book.clone(), events }));
+            all.extend(sheets.into_iter().map(|(number, events)| Sheet {
+                book: book.clone(),
+                number,
+                events,
+            }));
             is_in_use || Arc::strong_count(book) > 1
         });
         all
+    }
+
+    pub fn notes(&self) -> &Notes {
+        &self.all.notes
+    }
+
+    /// Takes on what an earlier run has left: the pages that it has sent, and its other sheets.
+    pub fn adopt(&self, earlier: &Unstored) -> (Vec<(u128, Vec<Sheet>)>, Vec<Sheet>) {
+        let mut sheets =
+            BTreeMap::from_iter(earlier.sheets.iter().map(|(&number, (who, events))| {
+                let book = self.book(who.clone());
+                book.count(events.len());
+                (number, Sheet { book, number, events: events.clone() })
+            }));
+        let pages = earlier.pages.iter().map(|(&page, numbers)| {
+            (page, numbers.iter().filter_map(|it| sheets.remove(it)).collect())
+        });
+        (pages.collect(), sheets.into_values().collect())
     }
 
     /// It keeps its time.
@@ -144,6 +173,11 @@ impl Recorder {
 impl Book {
     pub fn held_bytes(&self) -> usize {
         self.held_bytes.load(Relaxed)
+    }
+
+    /// The number of the [note](Note) of its latest event.
+    pub fn last_note(&self) -> u64 {
+        self.last_note.load(Relaxed)
     }
 
     /// Whether any call has been begun in it.
@@ -185,10 +219,12 @@ impl Book {
             self.all.unrecorded.fetch_add(1, Relaxed);
             return;
         }
-        self.hold(event.len());
-        match open.sheets.last_mut().filter(|it| it.len() < SHEET_BYTES) {
-            Some(sheet) => sheet.extend_from_slice(event),
-            None => open.sheets.push(event.to_vec()),
+        match open.sheets.last_mut().filter(|it| it.1.len() < SHEET_BYTES) {
+            Some((number, sheet)) => {
+                self.hold(Some(*number), event);
+                sheet.extend_from_slice(event);
+            }
+            None => open.sheets.push((self.hold(None, event), event.to_vec())),
         }
     }
 
@@ -207,7 +243,17 @@ impl Book {
         }
     }
 
-    fn hold(&self, bytes: usize) {
+    /// Accounts for `events` in that sheet, or in a new one, whose number it then returns.
+    fn hold(&self, sheet: Option<u64>, events: &[u8]) -> u64 {
+        self.count(events.len());
+        let who = sheet.is_none().then(|| self.who.clone());
+        let number =
+            self.all.notes.add(|it| Note::Events { sheet: sheet.unwrap_or(it), who, events });
+        self.last_note.fetch_max(number, Relaxed);
+        number
+    }
+
+    fn count(&self, bytes: usize) {
         self.held_bytes.fetch_add(bytes, Relaxed);
         self.all.held_bytes.fetch_add(bytes, Relaxed);
     }

@@ -1,9 +1,10 @@
 //! Puts each call into the audit [trail]: [`calls`] says what is recorded of it, and the [`Scribe`]
-//! takes that to the log. A write takes its own event along, and [`queue`] makes pages of those.
+//! takes that to the log, while the [`spool`] keeps it through a crash. A write takes its own event along, and [`queue`] makes pages of those.
 
 mod calls;
 mod queue;
 mod scribe;
+mod spool;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -35,10 +36,11 @@ impl Connection {
         }
     }
 
-    /// Comes before the answer to a call that has `waited` so long, and whose event a crash would drop.
+    /// Comes before the answer to a call that has `waited` so long, so that a crash does not drop its event.
     pub async fn await_mark_in_trail(&self, waited: Duration) {
         if self.book.is_used() {
             self.api.flushes.mark_start(waited).await;
+            self.api.flushes.spool.await_note(self.book.last_note()).await;
         }
     }
 

@@ -17,8 +17,9 @@ use store::ClientId;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
-use trail::{Outcome, PAGE_BYTES, Page, Recorder, Sheet, Who};
+use trail::{Note, Outcome, PAGE_BYTES, Page, Recorder, Sheet, Who};
 
+use super::spool::{Spool, Writer};
 use crate::readers::off_thread;
 
 /// How long an event waits for others. A page takes 200 bytes of its own, and a search must visit each.
@@ -40,6 +41,9 @@ const EARLY_BYTES: usize = 512 << 10;
 /// So many full pages are on their way at once, or up to 64 times as many small ones.
 const PAGES_AT_ONCE: usize = 4;
 
+/// Each with its id.
+type Pages = Vec<(u128, Vec<Sheet>)>;
+
 pub struct Scribe {
     host: Host,
     flushes: Flushes,
@@ -54,6 +58,7 @@ pub struct Flushes {
     done: watch::Sender<u64>,
     /// Whether the run's start is in the log, or has been waited for in vain.
     is_marked: Arc<AtomicBool>,
+    pub(super) spool: Spool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -82,14 +87,30 @@ impl Failures {
 }
 
 impl Scribe {
-    pub fn start(host: Host, flushes: Flushes) -> Self {
+    pub async fn start(host: Host, flushes: Flushes) -> std::io::Result<Self> {
+        let (identity, keyring) = (host.identity(), host.keyring().clone());
+        let folder = identity.cluster().data_dir(&identity.node().name);
+        let reserve_bytes = identity.tuning().reserve_bytes;
+        let writer = off_thread(move || Writer::open(folder, keyring, reserve_bytes)).await;
+        let (sent, unsent) = host.recorder().adopt(&writer.unstored);
+        flushes.spool.start(writer, host.clone())?;
+        let task = tokio::spawn(run(host.clone(), flushes.clone(), sent, unsent));
         let fold = |shard| super::queue::fold_in_time(host.clone(), shard);
         let _folding = all_shards(&host).into_iter().map(fold).collect();
-        Self { task: tokio::spawn(run(host.clone(), flushes.clone())), host, flushes, _folding }
+        Ok(Self { task, host, flushes, _folding })
     }
 
     /// Once no more calls are answered.
     pub async fn stop(mut self, asked_at: Instant) {
+        let is_all_stored = self.store_the_rest(asked_at).await;
+        if !is_all_stored {
+            tracing::warn!("stopping before the end of the audit trail is in the log");
+            self.task.abort();
+        }
+        self.flushes.spool.end(self.host.recorder().notes(), is_all_stored).await;
+    }
+
+    async fn store_the_rest(&mut self, asked_at: Instant) -> bool {
         self.flushes.asked.send_modify(|it| it.is_last = true);
         let mut before = self.host.recorder().held_bytes();
         while timeout(STOP_TIME, &mut self.task).await.is_err() {
@@ -97,9 +118,10 @@ impl Scribe {
             if left >= std::mem::replace(&mut before, left)
                 || asked_at.elapsed() > CLIENTS_STOP_TIME
             {
-                return tracing::warn!("stopping before the end of the audit trail is in the log");
+                return false;
             }
         }
+        true
     }
 }
 
@@ -122,24 +144,27 @@ impl Flushes {
     }
 }
 
-/// A start that no stop precedes shows where a crash may have dropped events.
-async fn run(host: Host, flushes: Flushes) {
+/// A start that no stop precedes shows where a crash may have dropped events. `sent` and `waiting`
+/// are what the last run has left.
+async fn run(host: Host, flushes: Flushes, mut sent: Pages, mut waiting: Vec<Sheet>) {
     let (own, mut asked) = (host.recorder().book(Who::default()), flushes.asked.subscribe());
     own.note("KeeperStarted", Outcome::Ok);
-    let (mut waiting, mut pages) = (Vec::<Sheet>::new(), 0);
-    let (mut bytes_min, mut empty_at) = (0, Instant::now());
+    let (mut pages, mut bytes_min, mut empty_at) = (0, 0, Instant::now());
     loop {
         let Asked { flush, is_last, marks_start } = *asked.borrow_and_update();
         if bytes_min == 0 || is_last || flush > *flushes.done.borrow() {
             (bytes_min, empty_at) = (0, Instant::now());
         }
         waiting.extend(host.recorder().take(bytes_min));
-        if pages > 0 || marks_start || waiting.iter().any(|it| *it.who() != Who::default()) {
-            pages += store_all(&host, std::mem::take(&mut waiting), pages).await;
+        let has_calls = !sent.is_empty() || waiting.iter().any(|it| *it.who() != Who::default());
+        if pages > 0 || marks_start || has_calls {
+            sent.extend(lay_out(&host, &flushes.spool, std::mem::take(&mut waiting)).await);
+            pages += store_all(&host, std::mem::take(&mut sent), pages).await;
             // Only now, since pages overtake each other.
             if is_last {
                 own.note("KeeperStopped", Outcome::Ok);
-                store_all(&host, host.recorder().take(0), pages).await;
+                let last = lay_out(&host, &flushes.spool, host.recorder().take(0)).await;
+                store_all(&host, last, pages).await;
             }
         }
         flushes.done.send_replace(flush);
@@ -170,16 +195,28 @@ async fn gather(recorder: &Recorder, taken_bytes: usize, empty_at: &mut Instant)
     }
 }
 
-/// Returns how many pages they made. Meanwhile it tells the recorder whether the log is stalled.
-async fn store_all(host: &Host, sheets: Vec<Sheet>, first_turn: usize) -> usize {
+/// The spool has their ids first, so that a search drops those which the next run stores again.
+async fn lay_out(host: &Host, spool: &Spool, sheets: Vec<Sheet>) -> Pages {
     let is_upgraded = config::is_upgraded(host.identity().view().protocol());
-    let (recorder, pages) = (host.recorder(), Page::lay_out(sheets, is_upgraded));
-    let failed = &Failures::default();
+    let (mut pages, mut last_note) = (Pages::new(), 0);
+    for sheets in Page::lay_out(sheets, is_upgraded) {
+        let (page, numbers) = (rand::random(), sheets.iter().map(|it| it.number).collect());
+        last_note = host.recorder().notes().add(|_| Note::Sent { page, sheets: numbers });
+        pages.push((page, sheets));
+    }
+    spool.await_note(last_note).await;
+    pages
+}
+
+/// Returns their number. Meanwhile it tells the recorder whether the log is stalled.
+async fn store_all(host: &Host, pages: Pages, first_turn: usize) -> usize {
+    let (recorder, failed) = (host.recorder(), &Failures::default());
     let (count, room) = (pages.len(), &Semaphore::new(PAGES_AT_ONCE * PAGE_BYTES));
-    let store = |(turn, sheets): (usize, Vec<Sheet>)| async move {
+    let store = |(turn, (page, sheets)): (usize, (u128, Vec<Sheet>))| async move {
         let bytes = sheets.iter().map(|it| it.events.len()).sum::<usize>();
         let _room = room.acquire_many(bytes.clamp(PAGE_BYTES / 64, PAGE_BYTES) as u32).await;
-        store(host, sheets.into(), turn, failed).await;
+        store(host, page, sheets.into(), turn, failed).await;
+        recorder.notes().add(|_| Note::Stored { page });
     };
     let mut storing = FuturesUnordered::from_iter((first_turn..).zip(pages).map(store));
     let mut stored_at = Instant::now();
@@ -195,9 +232,9 @@ async fn store_all(host: &Host, sheets: Vec<Sheet>, first_turn: usize) -> usize 
 }
 
 /// Tries until some shard has committed the page.
-async fn store(host: &Host, sheets: Arc<[Sheet]>, first_turn: usize, failed: &Failures) {
+async fn store(host: &Host, id: u128, sheets: Arc<[Sheet]>, first_turn: usize, failed: &Failures) {
     let (keeper, encoded) = (host.identity().node().name.clone(), sheets.clone());
-    let append = move |to: &mut _| Page::command(&keeper, rand::random(), &encoded, to);
+    let append = move |to: &mut _| Page::command(&keeper, id, &encoded, to);
     let command = off_thread(|| Command::new(ClientId::default(), u64::MAX, append)).await;
     let mut pause = RETRY_PAUSE;
     for turn in first_turn.. {

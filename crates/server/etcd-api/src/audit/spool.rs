@@ -1,0 +1,281 @@
+//! The [`Spool`] keeps the events that are not in the log yet in a file, and an answer waits until its
+//! event is there. So they outlive the process. The file is not synced, since no read should wait for a disk.
+//!
+//! ```text
+//! data/NAME/calls.unstored    blocks of [`Note`]s, encrypted. It is gone while the log has all.
+//! data/NAME/calls.unbroken    only between runs, after one that lost none: since when none has
+//! ```
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Once};
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use keeper_server::Host;
+use segments::{Cipher, Keyring};
+use tokio::sync::watch;
+use tokio::time::timeout;
+use trail::{Note, Notes, Unstored, Who};
+
+const UNSTORED: &str = "calls.unstored";
+const UNFINISHED: &str = "calls.unfinished";
+const UNBROKEN: &str = "calls.unbroken";
+
+/// How long an answer waits for the file,
+const PATIENCE: Duration = Duration::from_millis(250);
+/// unless the last write took over this long.
+const SLOW_WRITE: Duration = Duration::from_millis(20);
+/// The file is written anew once it is so many times as large as what it must keep,
+const GROWTH_MAX: usize = 3;
+/// and this much more.
+const SLACK_BYTES: usize = 64 << 10;
+/// The events may take this part of `reserve_bytes`, so the files take an eighth at most.
+const RESERVE_DIVISOR: usize = 32;
+/// Some 300,000 reads.
+const EVENT_BYTES_MAX: usize = 16 << 20;
+
+#[derive(Clone, Default)]
+pub struct Spool {
+    /// The number of the last note that has been dealt with.
+    written: watch::Sender<u64>,
+    is_slow: Arc<AtomicBool>,
+}
+
+pub struct Writer {
+    folder: PathBuf,
+    keyring: Keyring,
+    bytes_max: usize,
+    pub unstored: Unstored,
+    file: Option<Appender>,
+    /// Whether the disk has refused the file. It is tried again once a page has been stored.
+    has_failed: bool,
+    /// In seconds since 1970.
+    unbroken_since: u64,
+}
+
+struct Appender {
+    file: File,
+    cipher: Cipher,
+    next: (u64, u32),
+    bytes: usize,
+}
+
+impl Spool {
+    pub fn start(&self, mut writer: Writer, host: Host) -> io::Result<()> {
+        meters::AUDIT_UNBROKEN_SINCE.set(writer.unbroken_since as i64);
+        host.recorder().notes().begin(&writer.unstored, writer.bytes_max);
+        let spool = self.clone();
+        let run = move || while spool.pass_on(host.recorder().notes(), &mut writer) {};
+        std::thread::Builder::new().name("audit-spool".into()).spawn(run).map(drop)
+    }
+
+    /// Returns once the note with this number would outlive the process, unless the disk is slow.
+    pub async fn await_note(&self, number: u64) {
+        if *self.written.borrow() < number && !self.is_slow.load(Relaxed) {
+            let mut written = self.written.subscribe();
+            if Box::pin(timeout(PATIENCE, written.wait_for(|&it| it >= number))).await.is_err() {
+                self.is_slow.store(true, Relaxed);
+            }
+        }
+    }
+
+    pub async fn end(&self, notes: &Notes, is_all_stored: bool) {
+        self.is_slow.store(false, Relaxed);
+        self.await_note(notes.add(|_| Note::End { is_all_stored })).await;
+    }
+
+    /// Returns false after the last note.
+    fn pass_on(&self, notes: &Notes, writer: &mut Writer) -> bool {
+        let ((encoded, last), began) = (notes.take(), Instant::now());
+        let goes_on = writer.write(&encoded);
+        self.is_slow.store(began.elapsed() > SLOW_WRITE, Relaxed);
+        self.written.send_replace(last);
+        goes_on
+    }
+}
+
+impl Writer {
+    /// With what the last run has left. A file that cannot be read counts as lost.
+    pub fn open(folder: PathBuf, keyring: Keyring, reserve_bytes: u64) -> Self {
+        let mark = folder.join(UNBROKEN);
+        let since = fs::read_to_string(&mark).ok().and_then(|it| it.parse().ok());
+        let since =
+            since.filter(|_| fs::remove_file(mark).and_then(|()| folders::sync(&folder)).is_ok());
+        let mut unstored = Unstored::default();
+        if let Ok(notes) = File::open(folder.join(UNSTORED)).and_then(|it| read(it, &keyring)) {
+            Note::all(&notes).for_each(|it| unstored.apply(it));
+        }
+        // A run that had no calls leaves no trace.
+        if unstored.sheets.values().all(|it| it.0 == Who::default()) {
+            unstored = Unstored::default();
+        }
+        Self {
+            folder,
+            keyring,
+            bytes_max: (reserve_bytes as usize / RESERVE_DIVISOR)
+                .clamp(SLACK_BYTES, EVENT_BYTES_MAX),
+            unstored,
+            file: None,
+            has_failed: false,
+            unbroken_since: since.unwrap_or(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()),
+        }
+    }
+
+    /// Returns false after the last note.
+    fn write(&mut self, notes: &[u8]) -> bool {
+        let (mut has_stored, mut end) = (false, None);
+        for note in Note::all(notes) {
+            match note {
+                Note::Stored { .. } => has_stored = true,
+                Note::End { is_all_stored } => end = Some(is_all_stored),
+                _ => {}
+            }
+            self.unstored.apply(note);
+        }
+        let overflows = self.unstored.bytes > self.bytes_max;
+        if overflows {
+            self.unstored.apply(Note::Overflow);
+        }
+        let bytes_max = GROWTH_MAX * self.unstored.bytes + SLACK_BYTES;
+        let is_useful = !overflows && !self.unstored.sheets.is_empty();
+        let written = match self.file.as_mut().filter(|it| is_useful && it.bytes <= bytes_max) {
+            Some(file) => file.append(notes),
+            None if self.has_failed && !has_stored && end.is_none() => Ok(()),
+            None => self.write_anew(),
+        };
+        if let Err(error) = written {
+            static WARNING: Once = Once::new();
+            WARNING.call_once(|| {
+                tracing::warn!("a crash would drop the latest calls from the audit trail: {error}")
+            });
+            // It would not say which of its events have been sent since.
+            (self.file, self.has_failed) = (None, true);
+            [UNSTORED, UNFINISHED].iter().for_each(|it| _ = fs::remove_file(self.folder.join(it)));
+        }
+        if end.is_some_and(|is_all_stored| is_all_stored || self.sync()) {
+            _ = fs::write(self.folder.join(UNBROKEN), self.unbroken_since.to_string());
+        }
+        end.is_none()
+    }
+
+    fn write_anew(&mut self) -> io::Result<()> {
+        let [path, unfinished] = [UNSTORED, UNFINISHED].map(|it| self.folder.join(it));
+        (self.file, self.has_failed) = (None, false);
+        if self.unstored.sheets.is_empty() {
+            return folders::if_present(fs::remove_file(path)).map(drop);
+        }
+        let file = File::create(&unfinished)?;
+        let (cipher, next) = (self.keyring.draw_from_system()?, first_position(&file)?);
+        self.file
+            .insert(Appender { file, cipher, next, bytes: 0 })
+            .append(&self.unstored.encode())?;
+        fs::rename(unfinished, path)
+    }
+
+    /// Returns whether the disk then has every event that the log lacks.
+    fn sync(&self) -> bool {
+        let sync = |it: &Appender| it.file.sync_all().and_then(|()| folders::sync(&self.folder));
+        !self.unstored.has_overflowed
+            && self.file.as_ref().map_or(self.unstored.sheets.is_empty(), |it| sync(it).is_ok())
+    }
+}
+
+impl Appender {
+    fn append(&mut self, notes: &[u8]) -> io::Result<()> {
+        let mut block = Vec::new();
+        self.cipher.encrypt(self.next, notes, &mut block);
+        (self.next.1, self.bytes) = (self.next.1 + 1, self.bytes + block.len());
+        self.file.write_all(&block)
+    }
+}
+
+/// A copy of the file does not decrypt. It is from an image, and its calls have been stored since.
+fn first_position(file: &File) -> io::Result<(u64, u32)> {
+    let metadata = file.metadata()?;
+    let born = metadata.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+    Ok((metadata.ino() ^ born.unwrap_or_default().as_nanos() as u64, 0))
+}
+
+/// The notes before the first block that is torn.
+fn read(mut file: File, keyring: &Keyring) -> io::Result<Vec<u8>> {
+    let (mut blocks, mut notes, mut next) = (Vec::new(), Vec::new(), first_position(&file)?);
+    file.read_to_end(&mut blocks)?;
+    if let Some(cipher) = keyring.cipher_of(&blocks) {
+        let read_bytes =
+            |notes: &[u8], count| notes.len() + count as usize * Cipher::OVERHEAD_BYTES;
+        while cipher.decrypt(next, &blocks[read_bytes(&notes, next.1)..], &mut notes).is_some() {
+            next.1 += 1;
+        }
+    }
+    Ok(notes)
+}
+
+#[cfg(test)]
+mod tests {
+    use trail::{Outcome, Recorder};
+
+    use super::*;
+
+    struct Run(Recorder, Writer);
+
+    impl Run {
+        fn begin(folder: &tempfile::TempDir) -> Self {
+            let writer = Writer::open(folder.path().into(), Keyring::default(), 0);
+            let recorder = Recorder::default();
+            recorder.notes().begin(&writer.unstored, usize::MAX);
+            Self(recorder, writer)
+        }
+
+        fn call(&mut self, method: &str) {
+            self.0.book(Who { key_id: 1, ..Who::default() }).note(method, Outcome::Ok);
+            self.1.write(&self.0.notes().take().0);
+        }
+
+        fn end(mut self) {
+            self.0.notes().add(|_| Note::End { is_all_stored: false });
+            self.1.write(&self.0.notes().take().0);
+        }
+
+        fn calls(&self) -> usize {
+            self.1.unstored.sheets.values().flat_map(|it| trail::Event::all(&it.1)).count()
+        }
+    }
+
+    #[test]
+    fn calls_outlive_two_crashes_and_a_torn_block_but_no_copy() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join(UNSTORED);
+        for _ in 0..2 {
+            let mut run = Run::begin(&folder);
+            (0..1500).for_each(|_| run.call("patient"));
+        }
+        let stored = fs::read(&path).unwrap();
+        assert!(!stored.windows(7).any(|it| it == b"patient"));
+        assert_eq!(Run::begin(&folder).calls(), 3000);
+        fs::write(&path, &stored[..stored.len() - 1]).unwrap();
+        assert_eq!(Run::begin(&folder).calls(), 2999);
+        fs::copy(&path, folder.path().join("copy")).unwrap();
+        fs::rename(folder.path().join("copy"), &path).unwrap();
+        assert_eq!(Run::begin(&folder).calls(), 0);
+    }
+
+    #[test]
+    fn only_a_stop_that_has_kept_every_call_leaves_the_record_unbroken() {
+        let folder = tempfile::tempdir().unwrap();
+        let is_unbroken_after = |finish: fn(Run)| {
+            fs::write(folder.path().join(UNBROKEN), "7").unwrap();
+            let mut run = Run::begin(&folder);
+            run.call("Range");
+            finish(run);
+            Run::begin(&folder).1.unbroken_since == 7
+        };
+        assert!(is_unbroken_after(Run::end) && !is_unbroken_after(drop));
+        assert!(!is_unbroken_after(|mut run| {
+            run.call(&"x".repeat(2 * SLACK_BYTES));
+            run.end();
+        }));
+    }
+}

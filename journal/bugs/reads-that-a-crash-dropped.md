@@ -1,0 +1,27 @@
+# A crash dropped reads and denials from the audit trail, and raised no alert (K109c)
+
+**Who found it.** An independent check of the admitted limits.
+
+**How it showed.** A keeper answered a read, and was killed within four seconds. The trail lacked the read. Only a `KeeperStarted` without a `KeeperStopped` hinted at that.
+
+**Cause.** Events of calls that change no record waited only in the keeper's memory.
+
+**Fix.** A thread mirrors the unstored events in an encrypted file, and an answer waits until its event has been written there. The next run stores what the file has.
+The file gets each page's id before the page is sent, so a search drops a page that both runs have stored. A copy of the file does not decrypt, since an image would bring back calls that have been stored since.
+
+A run that ends with no call lost leaves a note of since when that has been so. Without that note, the next run's `audit_unbroken_since_seconds` begins anew, and the alert fires.
+A counter would not do: it starts at 1 after each crash, and a wiped keeper cannot know that it ran before. The monitoring does.
+
+**Tests.** `TestReadsAndDenialsOutliveACrashOfTheirKeeperWhichRaisesTheAlert`, and those in `spool.rs` and `unstored.rs`.
+
+**Cost.** Each read waits for another thread's `write`, which concurrent reads share. Unstored events take twice the memory, up to 16 MiB more, and the files up to an eighth of `reserve_bytes`.
+
+## What is still open
+
+The file is not synced, and goes with its disk. `TestAReadIsInTheTrailThoughItsKeeperLosesItsDisk` is expected to fail. A power cut can also leave a file that lacks a page's id, whose calls are then stored twice.
+
+| rejected | why |
+|---|---|
+| Sync the file | Every read would take a sync, and a lost disk would still drop calls. |
+| Answer once the event is in the log | Every read would take a commit, and stop with a full disk or without a leader. Reads are promised to go on there, so the gap would stay. |
+| Send the event to another keeper first | It takes a round trip between sites for each read, and one keeper must serve alone. |

@@ -23,7 +23,7 @@ pub enum Output {
     /// Always the last. Drop the jobs' results, empty the store, and give the keeper a new one whose
     /// log begins at this slot: see [`Keeper::start_over`](crate::Keeper::start_over).
     StartOver(Slot),
-    /// The store failed in a way that starting over would not repair.
+    /// Always the last. The store failed in a way that starting over would not repair.
     Stop(store::Error),
 }
 
@@ -58,15 +58,16 @@ impl Outbox {
         self.outputs.push(output);
     }
 
-    /// Of all that follows a decision to start over, only what concerns clients' writes is kept.
+    /// Of all that follows a decision to give up the store, only what concerns clients' writes is kept.
     pub fn take(&mut self) -> Vec<Output> {
         let mut outputs = std::mem::take(&mut self.outputs);
-        if let Some(at) = outputs.iter().position(|output| matches!(output, Output::StartOver(_))) {
-            let (start_over, later) = (outputs.remove(at), outputs.split_off(at));
+        let is_last = |output: &Output| matches!(output, Output::StartOver(_) | Output::Stop(_));
+        if let Some(at) = outputs.iter().position(is_last) {
+            let (last, later) = (outputs.remove(at), outputs.split_off(at));
             outputs.extend(later.into_iter().filter(|output| {
                 matches!(output, Output::Wrote(..) | Output::ToKeeper(_, Message::Submit { .. }))
             }));
-            outputs.push(start_over);
+            outputs.push(last);
         }
         outputs
     }
@@ -93,5 +94,22 @@ impl Outbox {
             self.wake_at = self.wake_at.min(at);
         }
         at <= now
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A driver that meets a full disk opens the store again, and reads no further output.
+    #[test]
+    fn a_writer_is_answered_before_the_store_is_given_up() {
+        let full = || Output::Stop(std::io::Error::from(std::io::ErrorKind::StorageFull).into());
+        let mut out = Outbox::new(KeeperId(0), &Membership::default());
+        out.take();
+        for output in [full(), Output::Wrote(RequestId(1), Err(Refusal::Busy)), full()] {
+            out.push(output);
+        }
+        assert!(matches!(out.take()[..], [Output::Wrote(..), Output::Stop(_)]));
     }
 }

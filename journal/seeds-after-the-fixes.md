@@ -90,3 +90,15 @@ The oracle and the disks still grow with the length of a run, so a longer pass c
 
 At 133163b, which has the lives of PV6 and the rules for empty acceptors, 25,000 seeds passed: 5,000 each from 62,100,000 (`--liars --seating moving`), 62,200,000 (no flags),
 62,300,000 (`--liars --second-life`), 62,400,000 (`--seating moving`) and 62,500,000 (`--liars`). Later commits changed `keeper` and `paxos` again, and their entries say what ran on them.
+
+## Three seeds of 201,750
+
+These failed at 542e491c. None lost data or gave a wrong answer.
+
+| seed | cause | mend |
+|---|---|---|
+| 1036474 `--liars` | The product: [an empty answer earned a pause](bugs/challenges-and-who-is-named.md#an-empty-answer-earned-a-pause). | See there. |
+| 1001356 `--liars --second-life` | The story. It gives a liar one honest promise, so that it has shares to answer for. A failed sync ended that session, and the next promise was from an earlier life. It was sent nothing more, and so discarded nothing. | Liars show no earlier life while they are to be named. |
+| 1080270 `--seating moving --liars` | The story's operator. A dead keeper was dropped 2 ms after its move was taken back, and taken in again 13 ms later. The operator starts such a keeper, but looked too seldom to see it gone. | It goes by the version under which the keeper was dropped. |
+
+With only those two mends of the story, both seeds take their old course up to there, and pass. The demands are the same.

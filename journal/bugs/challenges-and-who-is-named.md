@@ -27,3 +27,19 @@ An acceptor that never lifts its report is still not named as a liar. It is show
 
 **Cost.** While a whole log turns over in under about 17 s, an acceptor that discards shares can hold each answer back until its slot is trimmed. A leader cannot tell that from a slow disk.
 Challenges for values that live longer still find it out, if it discards those too.
+
+## An empty answer earned a pause
+
+**How it showed.** `sim --seed 1036474 --liars` at 542e491c. An acceptor that withheld every share was challenged five times in 42 s, and was not named.
+
+**Cause.** Each slot was trimmed before the empty answer came, and that ended the challenge like a sound answer: with a pause, eight times as long in an overload.
+
+**Fix.** The pause is there to spare the provider's traffic and the leader's disk. An empty answer takes neither, so the next challenge follows after two heartbeats.
+
+**Test.** `empty_answers_for_trimmed_slots_earn_a_liar_no_pause`. The seed passes too, but takes another course.
+
+## What is still open
+
+A liar that holds back every answer until its slot is trimmed looks exactly like the honest slow disk above. Only a leader that put off the trim could tell them apart.
+The trim point is signed once for all acceptors, so one liar could then keep all seven from trimming, 17 s at a time. That is worse, and was not built.
+`a_liar_that_answers_only_once_the_slot_is_trimmed_is_named` is expected to fail.

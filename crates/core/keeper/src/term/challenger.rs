@@ -98,7 +98,12 @@ impl Challenger {
         if !is_awaited {
             return;
         } else if slot < leader.chain().start() {
-            return challenge.record(from, Finding::Trimmed, cx);
+            challenge.record(from, Finding::Trimmed, cx);
+            // An empty answer has cost nothing and shown nothing, so it earns no pause.
+            if fetched.shares.is_empty() {
+                challenge.due_at = cx.now + cx.settings.timing().heartbeat * 2;
+            }
+            return;
         }
         let Some((member, number)) = leader.membership().holder(from) else { return };
         challenge.state = State::Dealing;

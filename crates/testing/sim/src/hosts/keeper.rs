@@ -591,6 +591,7 @@ impl KeeperHost {
     fn overhear(&self, process: &mut Process, outputs: &[Output], now: Duration, cx: &mut Context) {
         let (since, former) = (process.membership.version, process.ballot);
         let own = process.keeper.opening().map(Signed::unverified);
+        cx.oracle.memberships.acted_on = process.configuration.unwrap_or_default() as usize;
         for output in outputs {
             if let Output::ToKeeper(to, Message::TakeOver(_)) = output {
                 let to = process.membership.keeper(*to).map_or(self.id, keeper_machine);

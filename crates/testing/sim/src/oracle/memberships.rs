@@ -15,7 +15,9 @@ use crate::scenario::Scenario;
 pub struct Memberships {
     /// The latest version of the configuration that any keeper has applied.
     pub applied: usize,
-    /// What `applied` was when a step without each keeper was last signed.
+    /// The version that the keeper which is being polled has been told of. It may be below `applied`.
+    pub acted_on: usize,
+    /// What `acted_on` was when a step without each keeper was last signed.
     pub dropped_under: BTreeMap<MemberId, usize>,
     configurations: Vec<Desired>,
     /// The founders come first, with no ballot.
@@ -47,6 +49,7 @@ impl Memberships {
             scenario.acceptors().map(|id| (scenario.member(Node::Acceptor(id)), BTreeSet::new()));
         Self {
             applied: 0,
+            acted_on: 0,
             dropped_under: BTreeMap::new(),
             configurations: vec![first],
             signed: [(Rank::default(), scenario.founders())].into(),
@@ -119,7 +122,7 @@ impl Memberships {
                 *floor = slot.min(*floor);
             }
             for (_, keeper) in last.places().filter(|(_, it)| next.place_of(&it.name).is_none()) {
-                self.dropped_under.insert(keeper.id, self.applied);
+                self.dropped_under.insert(keeper.id, self.acted_on);
             }
             describe(last, next);
         }

@@ -81,17 +81,18 @@ impl Story {
             self.world.condemned.retain(|&it| it != instead);
             self.world.start(instead);
         }
+        let moved_under = self.world.cx.pool.configurations.len() - 1;
         self.world.replace(newcomer, instead);
         while !self.world.is_settled() {
-            // The move may yet end, by a step that was already on its way.
-            let cx = &self.world.cx;
-            let dropped_under = cx.oracle.memberships.dropped_under.get(&instead.id());
-            let was_early = dropped_under.is_some_and(|&it| it < cx.pool.configurations.len() - 1);
-            if was_early && !cx.is_seated(instead) && self.world.condemned.contains(&instead) {
-                self.world.condemned.retain(|&it| it != instead);
-                self.world.start(instead);
-            }
-            self.require_a_step();
+            // The move may yet end, by a step that was already on its way. The leaver is then taken
+            // in again at once, as the newcomer of another move.
+            self.require_a_step_while(|world| {
+                let dropped_under = world.cx.oracle.memberships.dropped_under.get(&instead.id());
+                if dropped_under == Some(&moved_under) && world.condemned.contains(&instead) {
+                    world.condemned.retain(|&it| it != instead);
+                    world.start(instead);
+                }
+            });
         }
         self.require_service("giving up a move");
     }

@@ -54,6 +54,32 @@ fn shares_that_are_trimmed_during_a_challenge_are_not_held_against_anyone() {
     story.wait(40_000 * MS);
 }
 
+/// K27.
+#[test]
+#[should_panic(expected = "it hides behind the trim point")]
+fn a_liar_that_answers_only_once_the_slot_is_trimmed_is_named() {
+    let [prompt, late] = [0, 500].map(|millis| {
+        let mut story = with_a_short_log_and_a_liar_that_answers_after(millis * MS);
+        story.wait(20_000 * MS);
+        story.offences()
+    });
+    assert_eq!(prompt, [Offence::MissingShares]);
+    assert_eq!(late, prompt, "it hides behind the trim point");
+}
+
+/// At first each challenged slot is trimmed before it answers, which shows nothing.
+#[test]
+fn empty_answers_for_trimmed_slots_earn_a_liar_no_pause() {
+    for phase in (0..1200).step_by(300) {
+        let mut story = with_a_short_log_and_a_liar_that_answers_after(200 * MS);
+        story.wait((2000 + phase) * MS);
+        story.world.acceptors[2].machine.slow_disk.per_fetch = Duration::ZERO;
+        story.world.are_clients_away = true;
+        story.wait(story.true_time(story.leader(), 1000 * MS));
+        assert_eq!(story.offences(), [Offence::MissingShares], "{phase}");
+    }
+}
+
 #[test]
 fn one_that_never_answers_is_named_however_quickly_the_log_turns_over_until_it_does() {
     let mut story = with_values(|scenario| {
@@ -109,6 +135,19 @@ fn with_a_liar() -> (Story, Range<Slot>) {
     let archive = Slot(0)..story.world.cx.oracle.trim();
     story.world.acceptors[2].feigned_damage = Some(archive.clone());
     (story, archive)
+}
+
+/// It withholds every share.
+fn with_a_short_log_and_a_liar_that_answers_after(delay: Duration) -> Story {
+    let mut story = with_values(|scenario| {
+        (scenario.store.log_bytes_floor, scenario.tuning.history_bytes) = (0, Some(0));
+        (scenario.store.separate_value_bytes, scenario.workload.pause_max) = (1 << 20, 20 * MS);
+    });
+    story.world.acceptors[2].machine.slow_disk.per_fetch = delay;
+    story.wait(2000 * MS);
+    story.world.acceptors[2].corrupt(&Loot::default(), &mut story.world.cx);
+    story.world.acceptors[2].follow(Plot::always(&[Lie::Withhold]));
+    story
 }
 
 impl Story {

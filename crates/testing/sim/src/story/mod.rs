@@ -185,10 +185,15 @@ impl Story {
         }
     }
 
-    /// Each member that is replaced may take as long as any recovery.
     fn require_a_step(&mut self) {
+        self.require_a_step_while(|_| {});
+    }
+
+    /// Each member that is replaced may take as long as any recovery.
+    fn require_a_step_while(&mut self, mut operate: impl FnMut(&mut World)) {
         let before = self.world.seated();
         self.require("the change to go on", |world| {
+            operate(world);
             world.give_up_on_lying_newcomers();
             world.repeat_the_proposal();
             world.is_settled() || world.seated() != before
@@ -264,6 +269,8 @@ impl Story {
         let lie = self.world.cx.dice.pick(&lies);
         // A promise that makes no sense leaves it out of replication, with nothing to answer for.
         let honest = [Cue::Campaign, Cue::Proposals(2)].map(|cue| Act::new(&[], cue));
+        // So does one from an earlier life, in any session that follows.
+        let second_life = std::mem::take(&mut self.world.cx.scenario.second_life);
         let acts = Vec::from_iter(honest.into_iter().chain([Act::new(&[lie], Cue::Never)]));
         for id in self.world.liars() {
             self.world.acceptors[id.index()].follow(Plot::of(acts.clone()));
@@ -273,6 +280,7 @@ impl Story {
             });
         }
         self.require_liars_named();
+        self.world.cx.scenario.second_life = second_life;
         self.world.change_plots();
     }
 

@@ -143,15 +143,16 @@ fn a_leader_that_is_moved_away_answers_every_call_before_it_leaves() {
 #[test]
 fn a_leaver_is_not_dropped_while_its_write_may_yet_be_answered() {
     let mut story = pool();
-    story.world.keepers.iter_mut().for_each(|host| host.machine.clock.rate = 1000);
     let leaver = story.leader();
     let index = usize::from(leaver.0);
     story.world.replace(Node::Keeper(leaver), keeper(3));
     story.step_until(|story| story.world.keepers[index].ballot().is_none());
     story.wait(100 * MS);
-    let called_at = story.world.cx.now;
+    // The leaver times its write, and the next leader times the leaver.
+    let stalls = [leaver, story.leader()].map(|id| story.true_time(id, 4000 * MS));
+    let (called_at, stall) = (story.world.cx.now, stalls[0].min(stalls[1]));
     for host in &mut story.world.acceptors {
-        host.machine.disk_stalled_until = called_at + 4000 * MS;
+        host.machine.disk_stalled_until = called_at + stall;
     }
     story.world.call(index, true);
     story.step_until(|story| !story.world.cx.is_seated(Node::Keeper(leaver)));

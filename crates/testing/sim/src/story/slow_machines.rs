@@ -305,7 +305,6 @@ fn a_rate_that_loss_has_lowered_makes_no_equal_link_look_better() {
 #[test]
 fn writes_whose_outcomes_were_lost_with_a_link_are_soon_given_up() {
     let mut story = calm(Tuning::default(), |scenario| scenario.is_only_shard = true);
-    story.set_clocks_true();
     story.require_service("the first start");
     story.wait(2 * SECOND);
     let [leader, _, standby] = story.keepers();
@@ -319,7 +318,7 @@ fn writes_whose_outcomes_were_lost_with_a_link_are_soon_given_up() {
     assert_eq!(waiting(&story), 1);
     let news = Input::KeeperReconnected(standby);
     story.world.keepers[usize::from(leader.0)].deliver(news, &mut story.world.cx);
-    story.wait(SECOND);
+    story.wait(story.true_time(standby, SECOND));
     assert_eq!(waiting(&story), 0);
 }
 
@@ -328,7 +327,6 @@ fn writes_whose_outcomes_were_lost_with_a_link_are_soon_given_up() {
 fn writes_that_were_applied_while_their_outcomes_were_lost_do_not_wait_long() {
     for (bytes, waiting_for_the_leader) in [(1, 0), (100, 1)] {
         let mut story = calm(Tuning::default(), |scenario| scenario.is_only_shard = true);
-        story.set_clocks_true();
         story.require_service("the first start");
         let [leader, _, standby] = story.keepers();
         let index = usize::from(standby.0);
@@ -343,7 +341,7 @@ fn writes_that_were_applied_while_their_outcomes_were_lost_do_not_wait_long() {
         assert_eq!(story.world.keepers[index].clients_waiting(), waiting_for_the_leader);
         let news = Input::KeeperReconnected(standby);
         story.world.keepers[usize::from(leader.0)].deliver(news, &mut story.world.cx);
-        story.wait(SECOND);
+        story.wait(story.true_time(standby, SECOND));
         assert_eq!(story.world.keepers[index].clients_waiting(), 0);
     }
 }
@@ -640,14 +638,13 @@ fn status_names_the_cause_for_as_long_as_writes_are_refused() {
 fn status_tells_of_a_burst_that_was_refused() {
     let mut story =
         calm(Tuning { queue_bytes: 2000, window_bytes: 2000, ..Tuning::default() }, |_| {});
-    story.set_clocks_true();
     story.require_service("the first start");
     story.wait(5 * SECOND);
     // The keeper has memory for 30.
     (0..50).for_each(|_| story.world.call(0, true));
-    story.wait(SECOND);
+    story.wait(story.true_time(KeeperId(0), SECOND));
     assert_eq!(story.statuses().next().unwrap().refusing, Some(Trouble::Overload));
-    story.wait(3 * SECOND);
+    story.wait(story.true_time(KeeperId(0), 3 * SECOND));
     assert!(story.statuses().all(|it| it.refusing.is_none()));
 }
 
@@ -684,6 +681,11 @@ impl Story {
         for node in self.world.nodes() {
             self.world.machine(node).0.clock.rate = 1000;
         }
+    }
+
+    /// How long it takes until `time` has passed by that keeper's clock.
+    pub(super) fn true_time(&self, keeper: KeeperId, time: Duration) -> Duration {
+        time * 1000 / self.world.keepers[usize::from(keeper.0)].machine.clock.rate
     }
 
     /// The leader, and then the standbys in their order.

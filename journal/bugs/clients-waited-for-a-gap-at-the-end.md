@@ -9,7 +9,16 @@
 **Fix.** While the leader lacks a current quorum, its sweep ends, and the next begins at the latest gap that has missing values (`term/value_rebuilder.rs`). Each acceptor can cause that only once. The same case now serves after 8 s.
 
 **What stays.** Clients still wait for the values in the gap itself, and for the census and one pass over the index, which give their keys.
-A backfill says that these are all the values, and the index is [not believed](misplaced-index-table.md) before the census. `the_gap_of_an_acceptor_that_clients_need_is_filled_during_the_census` shows that wait, and is expected to fail.
+`the_gap_of_an_acceptor_that_clients_need_is_filled_during_the_census` shows that wait, and is expected to fail. It first requires service during the census with a sixth acceptor.
+
+It takes keepers without a saved list of live values: new ones, or ones that were low on space. A store with under `segment_bytes` of headers saves none either, but its census is short.
+With the list, a restart of all keepers is served during the census (`a_saved_list_fills_the_gap_of_an_acceptor_that_clients_need_during_the_census`).
+
+**Why it stays.** The acceptor must have the gap's live values before it votes, and a backfill says that these are all. The gap's headers are trimmed, and any row may name one of its values.
+So without a list, every row must be read first, and the census is that one reading. Two ways round it were weighed, and neither was built:
+
+- A vote in spite of the gap breaks the rule that a node catches up before it votes.
+- A new keeper could count while it replays the log, which reads every row too. That shortens the wait, which still grows with the store. Cleaning would then trust a second way of making the list.
 
 **Test.** `a_leader_without_values_first_fills_the_gap_of_an_acceptor_that_it_needs` in the simulator.
 

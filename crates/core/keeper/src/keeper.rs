@@ -147,6 +147,7 @@ impl Keeper {
             abstain_until: now,
             retired: false,
             needed_at: now,
+            called_at: None,
             log_has_begun: false,
             unopposed: Streak::default(),
             term: None,
@@ -161,6 +162,7 @@ impl Keeper {
     pub fn start_over(&mut self, store: Store, now: Duration) {
         let settings = Settings { bootstrap: self.members.latest.clone(), ..self.settings.clone() };
         let mut fresh = Self::new(settings, store, StdRng::from_rng(&mut self.rng), now);
+        self.keep_campaign(fresh.log.committed().start(), now);
         fresh.subscription.succeed(&self.subscription);
         std::mem::swap(&mut fresh.writes, &mut self.writes);
         std::mem::swap(&mut fresh.spreader, &mut self.spreader);
@@ -179,9 +181,11 @@ impl Keeper {
     pub fn handle(&mut self, input: Input, now: Duration) {
         match input {
             Input::Write(request_id, command) => {
+                self.called_at = Some(now);
                 self.writes.arrive(request_id, command, &self.settings, now, &mut self.out);
             }
             Input::Read(request_id) => {
+                self.called_at = Some(now);
                 self.reads.arrive(request_id, &self.settings, now, &mut self.out)
             }
             Input::FromAcceptor(from, reply) => {
@@ -323,7 +327,10 @@ impl Keeper {
     }
 
     fn handle_message(&mut self, from: KeeperId, message: Message, now: Duration) {
-        let may_take_over = !self.retired && self.may_lead();
+        // An order that was delayed must not unseat a later leader.
+        let may_take_over = matches!(message, Message::TakeOver(it) if self.is_in_force(it, now))
+            && !self.retired
+            && self.may_lead();
         match (message, &mut self.term) {
             (Message::Heartbeat(heartbeat), _) => self.handle_heartbeat(from, *heartbeat, now),
             (Message::Submit { ballot, writes, audience }, Some(term))
@@ -403,10 +410,7 @@ impl Keeper {
                 let (demand, timing) = (self.log.reader().demand(), self.settings.timing());
                 self.need_fetcher.handle_values((from, ask), values, demand, timing, now);
             }
-            // One that was delayed must not unseat a later leader.
-            (Message::TakeOver(ballot), None)
-                if may_take_over && ballot >= self.election.highest_ballot() =>
-            {
+            (Message::TakeOver(ballot), None) if may_take_over => {
                 tracing::info!("taking over");
                 self.election.saw(ballot);
                 self.campaign(now);

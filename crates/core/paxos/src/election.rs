@@ -29,6 +29,8 @@ struct Answer {
     /// The same, but zero once a new ballot has been seen.
     leaderless_for: Duration,
     leader_has_left: bool,
+    /// Unverified. None once a new ballot has been seen.
+    promised: Option<Ballot>,
     /// After a bad signature, what it relays is ignored until then: checking it costs time.
     ignored_until: Duration,
 }
@@ -56,6 +58,7 @@ impl Election {
         let step = answer.at.map_or(Duration::MAX, |at| (now - at).min(self.max_age / 3));
         answer.witnessed = answer.witnessed.saturating_add(step).min(probed.leaderless_for);
         (answer.at, answer.leaderless_for) = (Some(now), answer.witnessed);
+        answer.promised = Some(*probed.promised.unverified());
         answer.leader_has_left =
             probed.leader_has_left && *probed.promised.unverified() == self.highest;
         Ok(())
@@ -84,6 +87,7 @@ impl Election {
             self.highest = ballot;
             for answer in &mut self.answers {
                 (answer.leaderless_for, answer.leader_has_left) = (Duration::ZERO, false);
+                answer.promised = None;
             }
         }
     }
@@ -104,6 +108,11 @@ impl Election {
     /// Whether a prepare quorum has seen the keeper with the highest ballot close its connection.
     pub fn leader_has_left(&self, now: Duration) -> bool {
         self.quorum_says(|answer| answer.leader_has_left, now)
+    }
+
+    /// Whether a prepare quorum has promised `ballot`, and no later one.
+    pub fn is_promised(&self, ballot: Ballot, now: Duration) -> bool {
+        self.quorum_says(|answer| answer.promised == Some(ballot), now)
     }
 
     pub fn next_ballot(&mut self, nonce: u64) -> Ballot {

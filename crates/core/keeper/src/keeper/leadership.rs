@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use paxos::leader::Shortfall;
-use paxos::{KeeperId, Score};
+use paxos::{Ballot, KeeperId, Score, Slot};
 use rand::Rng;
 
 use super::parts::{Keeper, context};
@@ -117,6 +117,14 @@ impl Keeper {
         self.scorer.begin_term(self.probe.clock());
     }
 
+    /// A campaign that has to start over at `trim` goes on, unless another keeper need not start over.
+    pub(super) fn keep_campaign(&mut self, trim: Slot, now: Duration) {
+        let is_no_worse = trim > Slot(0) && self.others(now).all(|(_, it)| it.committed <= trim);
+        if let Some(term) = self.term.as_ref().filter(|_| is_no_worse) {
+            self.candidacy.takeover = Some(term.lead().ballot);
+        }
+    }
+
     pub(super) fn transfer_leadership(&mut self, to: Option<KeeperId>, now: Duration) {
         let fit = self.peers.successors(now).into_iter().find(|&id| to.is_none_or(|to| to == id));
         if let (Some(term), Some(to)) = (&mut self.term, fit) {
@@ -166,6 +174,13 @@ impl Keeper {
         self.term.is_some() && self.stuck_for(now).is_zero() && self.is_in_touch()
     }
 
+    /// Whether no later leader has followed the one with `ballot`. A later campaign may have reached
+    /// no acceptor, which shows once it has had the time to.
+    pub(super) fn is_in_force(&self, ballot: Ballot, now: Duration) -> bool {
+        ballot >= self.election.highest_ballot()
+            || now >= self.abstain_until && self.election.is_promised(ballot, now)
+    }
+
     pub(super) fn is_eligible(&self, now: Duration) -> bool {
         self.may_lead()
             && !self.is_retired(now)
@@ -197,16 +212,18 @@ impl Keeper {
         let is_most = |keepers: usize| keepers * 2 > self.members.membership().places().count();
         let beyond = self.others(now).filter(|&(id, _)| self.peers.silent_since(id, now).is_some());
         if is_most(beyond.count()) {
-            return lack_across_a_cut(leader, rival, limits);
+            let has_clients = self.called_at.is_some_and(|at| now - at <= patience);
+            return lack_across_a_cut(leader, (rival, has_clients), limits);
         }
         let unserved = Vec::from_iter(self.peers.alive(now).filter_map(|(id, it)| {
             it.unserved_for.is_none_or(|time| time > patience).then_some(id)
         }));
         let is_unheard =
             now - self.started_at > patience && is_most(unserved.len()) && unserved.contains(&id);
+        // Only by taking the lead back does the other side tell that it has clients.
         let would_last = rival.ability.has_votes
             && !rival.is_impaired
-            && lack_across_a_cut(rival, leader, limits).is_none();
+            && lack_across_a_cut(rival, (leader, rival.vain_terms > 0), limits).is_none();
         lack_of(leader, rival, limits)
             .or((is_unheard && would_last).then_some(Lack::Ability("most keepers cannot hear it")))
     }

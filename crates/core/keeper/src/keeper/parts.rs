@@ -68,6 +68,8 @@ pub struct Keeper {
     pub(super) retired: bool,
     /// When it last had a term, or a request to answer.
     pub(super) needed_at: Duration,
+    /// When the last request arrived.
+    pub(super) called_at: Option<Duration>,
     /// See [`Input::LogHasBegun`](super::Input::LogHasBegun).
     pub(super) log_has_begun: bool,
     /// See [`paxos::Leader::set_unopposed`].

@@ -88,7 +88,8 @@ impl Keeper {
         let gap = |it: &Score| it.link.time.min(self.limits.grace) * GAP_ROUND_TRIPS;
         (self.scores(now).map(|(_, score, age)| (score, age)))
             .filter(|(it, age)| *age <= usual + gap(it))
-            .find(|(it, _)| it.ballot >= Some(self.election.highest_ballot()))
+            .filter(|(it, _)| it.ballot.is_some_and(|ballot| self.is_in_force(ballot, now)))
+            .max_by_key(|(it, _)| it.ballot)
     }
 
     /// It could commit a write now, if it led and had room.

@@ -98,9 +98,15 @@ pub(crate) fn lack_of(leader: &Score, rival: &Score, limits: &Limits) -> Option<
 }
 
 /// The same across a cut. A leader cannot be fed there what it has missed, and rebuilds it from the
-/// acceptors while it serves. So that is held against it only if it cannot serve meanwhile.
-pub(crate) fn lack_across_a_cut(leader: &Score, rival: &Score, limits: &Limits) -> Option<Lack> {
+/// acceptors while it serves. So that is held against it only if it cannot serve meanwhile, and the
+/// rival `is_awaited` by clients.
+pub(crate) fn lack_across_a_cut(
+    leader: &Score,
+    (rival, is_awaited): (&Score, bool),
+    limits: &Limits,
+) -> Option<Lack> {
     let mut leader = *leader;
+    leader.ability.takes_reads |= !is_awaited;
     if leader.ability.takes_reads {
         leader.ability.is_current |= rival.ability.is_current;
         leader.ability.is_whole |= rival.ability.is_whole;

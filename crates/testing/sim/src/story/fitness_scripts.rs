@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use config::Tuning;
-use keeper::Lane;
+use keeper::{Input, Lane};
 use paxos::{KeeperId, Slot};
 
 use super::Story;
@@ -16,6 +16,7 @@ use crate::oracle::Operation;
 
 const SECOND: Duration = Duration::from_secs(1);
 const NEVER: Duration = Duration::from_hours(1);
+const CENSUS_STEP: Duration = Duration::from_millis(40);
 
 #[test]
 fn a_keeper_in_mid_refill_does_not_keep_the_lead() {
@@ -194,6 +195,63 @@ fn the_lead_stays_with_most_keepers_though_they_lack_values() {
     let ballot = story.last_ballot();
     story.wait(60 * SECOND);
     assert_eq!(story.last_ballot(), ballot);
+}
+
+/// K135. The cut comes before the standbys have started over, or just after.
+#[test]
+fn most_keepers_get_the_lead_from_one_without_clients_though_they_must_replay_the_log() {
+    for has_started_over in [false, true] {
+        let (mut story, cut_off) = with_a_long_replay_across_a_cut(has_started_over);
+        story.wait(40 * SECOND);
+        assert_ne!(story.leader(), cut_off, "the standbys have no leader");
+        story.world.condemned.push(Node::Keeper(cut_off));
+        story.world.acceptors.iter_mut().for_each(|it| it.machine.slow_disk = Default::default());
+        story.require_service("a long replay");
+    }
+}
+
+#[test]
+fn a_keeper_with_clients_keeps_the_lead_from_most_keepers_that_must_replay_the_log() {
+    for has_started_over in [false, true] {
+        let (mut story, cut_off) = with_a_long_replay_across_a_cut(has_started_over);
+        let mut ballots = Vec::new();
+        for _ in 0..60 {
+            story.world.call(usize::from(cut_off.0), false);
+            story.wait(SECOND);
+            ballots.push(story.last_ballot());
+        }
+        assert_eq!((story.leader(), ballots[30]), (cut_off, ballots[59]));
+    }
+}
+
+/// Also returns the leader, which is cut off from both standbys. Those have lost their disks.
+fn with_a_long_replay_across_a_cut(has_started_over: bool) -> (Story, KeeperId) {
+    let (mut story, [leader, standbys @ ..]) = with_an_archive();
+    story.world.acceptors.iter_mut().for_each(|it| it.machine.slow_disk.per_fetch = 3 * SECOND);
+    standbys.into_iter().for_each(|id| story.refill_for_ever(id));
+    story.world.cx.network.starved.clear();
+    for id in standbys {
+        let (host, node) = (usize::from(id.0), Node::Keeper(id));
+        while has_started_over
+            && story.world.keepers[host].status(&story.world.cx).is_none_or(|it| it.trim == Slot(0))
+        {
+            story.world.step();
+        }
+        story.part_until(Node::Keeper(leader), &[node], NEVER);
+    }
+    (story, leader)
+}
+
+/// Each would otherwise campaign, start over, and leave the lead vacant for another timeout.
+#[test]
+fn a_campaign_goes_on_after_starting_over_if_no_keeper_has_more() {
+    let (mut story, keepers) = with_an_archive();
+    let since = story.world.cx.now;
+    keepers.into_iter().for_each(|id| story.refill_for_ever(id));
+    story.world.cx.network.starved.clear();
+    story.require_service("losing every keeper's disk");
+    let waited = story.world.cx.now - since;
+    assert!(waited < 2 * SECOND, "clients waited {waited:?}");
 }
 
 #[test]
@@ -397,8 +455,13 @@ fn the_lead_does_not_go_round_when_no_keeper_has_the_votes() {
 /// It is the first in turn, and stops as soon as the acceptors have its ballot.
 #[test]
 fn a_keeper_that_keeps_restarting_does_not_keep_the_others_from_campaigning() {
-    let (mut story, [leader, ..]) = with_an_archive();
-    assert_eq!(leader, KeeperId(0));
+    let (mut story, [former, ..]) = with_an_archive();
+    // It is first in turn among equals.
+    let leader = KeeperId(0);
+    let transfer = Input::TransferLeadership(Some(leader));
+    story.world.keepers[usize::from(former.0)].deliver(transfer, &mut story.world.cx);
+    story.wait(3 * SECOND);
+    assert_eq!(story.leader(), leader);
     let (first, since) = (Node::Keeper(leader), story.world.cx.now);
     while story.world.leader().is_none_or(|id| id == leader) {
         assert!(story.world.cx.now < since + 5 * SECOND, "no other keeper has campaigned");
@@ -464,19 +527,36 @@ fn a_gap_is_filled_once_the_census_is_over() {
     assert!(story.world.acceptors[2].votes_to().is_some());
 }
 
-/// K15. Only five acceptors are up, and one of them has missed a value behind the trim point.
+/// K15. The keepers have no saved list of live values.
 #[test]
 #[should_panic(expected = "clients waited for the census")]
 fn the_gap_of_an_acceptor_that_clients_need_is_filled_during_the_census() {
+    assert!(is_served_during_the_census(&[7], false), "the census is short");
+    assert!(is_served_during_the_census(&[6, 7], false), "clients waited for the census");
+}
+
+#[test]
+fn a_saved_list_fills_the_gap_of_an_acceptor_that_clients_need_during_the_census() {
+    assert!(is_served_during_the_census(&[6, 7], true));
+}
+
+/// All keepers restart beside `dead` acceptors, and one that has missed a value behind the trim point.
+fn is_served_during_the_census(dead: &[u8], has_saved_list: bool) -> bool {
     let (mut story, keepers) = with_an_archive();
     story.world.kill(acceptor(3));
     story.put(122);
     story.trim();
-    story.crash_for_good(&[6, 7].map(acceptor));
-    keepers.into_iter().for_each(|id| story.restart_with_a_long_census(id));
+    story.wait(3 * SECOND);
+    story.crash_for_good(&Vec::from_iter(dead.iter().copied().map(acceptor)));
+    if !has_saved_list {
+        story.world.cx.scenario.store.unsaved_header_bytes = u64::MAX;
+    }
+    let since = story.world.cx.now;
+    keepers.into_iter().for_each(|id| story.restart_with_slow_steps(id));
     story.world.start(acceptor(3));
     story.require_service("a restart of all keepers");
-    assert!(story.is_counting(story.leader()), "clients waited for the census");
+    // The census takes at least one step for each of the 120 values.
+    story.world.cx.now - since < 120 * CENSUS_STEP
 }
 
 /// 120 values whose slots have been trimmed. Returns the leader, and then the standbys in their order.
@@ -506,13 +586,17 @@ impl Story {
         self.world.machine(node).0.disk.set_capacity(1000 << 20);
     }
 
-    /// It takes about ten seconds, in steps that do not pass for a slow disk.
     fn restart_with_a_long_census(&mut self, keeper: KeeperId) {
+        self.world.cx.scenario.store.unsaved_header_bytes = u64::MAX;
+        self.restart_with_slow_steps(keeper);
+    }
+
+    /// Its census takes about ten seconds, in steps that do not pass for a slow disk.
+    fn restart_with_slow_steps(&mut self, keeper: KeeperId) {
         let node = Node::Keeper(keeper);
         self.world.kill(node);
         self.world.cx.scenario.store.census_step_rows = 1;
-        self.world.cx.scenario.store.unsaved_header_bytes = u64::MAX;
-        self.world.machine(node).0.slow_disk.lane = Some((Lane::Maintainer, 40 * MS));
+        self.world.machine(node).0.slow_disk.lane = Some((Lane::Maintainer, CENSUS_STEP));
         self.world.start(node);
     }
 

@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use config::Tuning;
 use keeper::Input;
+use keeper::messages::Message;
 use paxos::KeeperId;
 
 use super::Story;
 use super::scripts::{MS, calm};
 use crate::context::Node;
 use crate::network::Cut;
+use crate::world::World;
 
 /// Well short of the election timeout, which is 700 ms.
 const STALL_MAX: Duration = Duration::from_millis(250);
@@ -63,6 +65,28 @@ fn no_client_notices_each_keeper_retire_in_turn() {
         story.wait(1000 * MS);
     }
     assert!(story.longest_wait() < STALL_MAX, "a client waited {:?}", story.longest_wait());
+}
+
+/// Its own campaign reached nobody, so it knows of a higher ballot than the leader's.
+#[test]
+fn no_client_notices_a_transfer_to_a_keeper_that_campaigned_in_vain() {
+    let mut story = busy();
+    let [leader, successor] = [0, 1].map(|step| story.keeper_after_the_leader(step));
+    let ballot = story.world.keepers[usize::from(leader.0)].ballot().unwrap();
+    let campaigns = |world: &World| world.keepers[usize::from(successor.0)].ballot().is_some();
+    story.isolate(Node::Keeper(successor), story.world.cx.now + Duration::from_hours(1));
+    story.tell(successor, Input::FromKeeper(leader, Message::TakeOver(ballot)));
+    story.require("a campaign", |world| campaigns(world));
+    story.require("its end", |world| !campaigns(world));
+    story.isolate(Node::Keeper(successor), story.world.cx.now);
+    story.wait(8000 * MS);
+    assert_eq!(story.world.keepers[usize::from(leader.0)].ballot(), Some(ballot));
+
+    story.world.keepers.iter_mut().for_each(|host| host.longest_wait = Duration::ZERO);
+    story.tell(leader, Input::TransferLeadership(Some(successor)));
+    story.wait(2000 * MS);
+    assert!(story.longest_wait() < STALL_MAX, "a client waited {:?}", story.longest_wait());
+    assert_eq!(story.leader(), successor);
 }
 
 #[test]

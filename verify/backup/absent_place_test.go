@@ -2,6 +2,7 @@ package backup
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -49,19 +50,25 @@ func TestAFollowerThatIsStoppedInALaterCopyCatchesUp(t *testing.T) {
 	s, v := startSite(t, cluster.Options{}), newVault(t)
 	s.admit(0, 100)
 	v.backUp(s).succeeds(upToDate)
-	s.admit(100, 101)
 	entries := func() int { found, _ := filepath.Glob(v.place + "/entries/*/*"); return len(found) }
-	before, follower := entries(), v.backUp(s, "--follow", "--full")
-	for entries() == before && follower.ended.Err() == nil {
-		time.Sleep(time.Millisecond)
+	// It has five seconds to catch up. If a crowded machine takes them, it must say so, and the whole
+	// case is staged again.
+	for patient := 100; patient < 104; patient++ {
+		s.admit(patient, patient+1)
+		before, follower := entries(), v.backUp(s, "--follow", "--full")
+		for entries() == before && follower.ended.Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		signalled := time.Now()
+		must(t, follower.Process.Signal(syscall.SIGTERM))
+		<-follower.ended.Done()
+		if follower.ProcessState.Success() || time.Since(signalled) < 5*time.Second {
+			follower.succeeds(upToDate)
+			v.verify().succeeds(fmt.Sprint(10*(patient+1), " records"))
+			return
+		}
+		follower.fails("interrupted before the backup was up to date")
+		v.backUp(s).succeeds(upToDate)
 	}
-	signalled := time.Now()
-	must(t, follower.Process.Signal(syscall.SIGTERM))
-	<-follower.ended.Done()
-	// It has five seconds to catch up, and says so if a crowded machine took them.
-	if time.Since(signalled) >= 5*time.Second {
-		follower = v.backUp(s)
-	}
-	follower.succeeds(upToDate)
-	v.verify().succeeds("1010 records")
+	t.Fatal("the follower never caught up")
 }

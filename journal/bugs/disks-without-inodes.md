@@ -56,4 +56,16 @@ The limits of [a disk that something else has filled](reads-on-disks-that-others
 - A user's disk quota, which `statvfs` does not show, is not counted.
 - A file system that reports inodes in use and none free, although it has no limit, would count as full.
 
-**Leads from an independent check,** none confirmed. With bytes and inodes both taken, each restart of a keeper cost 96 KiB of ballast, so that with eight shards reads stopped at the 22nd; before this fix they stopped at the 19th. On full XFS an acceptor's restart cost up to 252 KiB, and reads stopped at the 18th in one run, against the 34th before. A join that meets a full disk leaves its partial copy until the next start.
+## Joining spent the ballast
+
+**Who found it.** An independent check of that fix.
+
+**How it showed.** On full XFS, with eight shards, each restart of an acceptor cost 252 KiB of ballast, and reads stopped at the 18th, against the 34th before. With the bytes and inodes of ext4 both taken, they stopped at a keeper's 22nd.
+
+**Cause.** A full XFS reports few inodes, since it makes them of free blocks. So every start joined, and paid for the copy from the ballast, while the originals' blocks went to whoever had filled the disk. A join that met a full disk also left its partial copy.
+
+**Fix.** A node saves inodes only while it has no more of them than free blocks. The blocks of a file that it deletes meanwhile go back to the ballast. A copy that fails is removed.
+
+**Tests.** `a_disk_that_lacks_blocks_first_spends_none_on_saving_inodes`, `a_join_that_meets_a_full_disk_leaves_no_file`, and the ballast's own.
+
+**Wrong guess.** Giving the blocks back was not enough on XFS: reads still stopped at the 21st restart.

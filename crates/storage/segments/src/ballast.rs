@@ -85,6 +85,24 @@ impl Ballast {
         }
     }
 
+    /// Holds again up to `freed_bytes` that the node has just freed, if it lacks them.
+    pub fn take_back(&self, freed_bytes: u64) {
+        let path = self.path.lock();
+        let bytes = self.wanted_bytes.load(Relaxed).min(self.bytes() + freed_bytes);
+        if bytes > self.bytes()
+            && let Ok(file) = open(&path)
+        {
+            // It may get a part of them.
+            _ = rustix::fs::fallocate(
+                &file,
+                FallocateFlags::KEEP_SIZE,
+                self.bytes(),
+                bytes - self.bytes(),
+            );
+            _ = file.metadata().map(|it| self.held_bytes.store(it.blocks() * 512, Relaxed));
+        }
+    }
+
     /// A disk with more free bytes than any ballast lacks something else, such as inodes.
     fn could_help(&self) -> bool {
         self.bytes() > 0 && self.real_free_bytes().is_some_and(|it| it < BYTES_MAX)
@@ -153,5 +171,10 @@ mod tests {
         assert_eq!((ballast.bytes(), find().bytes() / MIB), (3 * MIB, 3));
         ballast.refill(32 * MIB);
         assert_eq!((ballast.bytes(), find().bytes() / MIB), (4 * MIB, 4));
+        ballast.make_room(3 * MIB, 0);
+        for (freed, held) in [(1, 2), (9, 4)] {
+            ballast.take_back(freed * MIB);
+            assert_eq!((ballast.bytes() / MIB, find().bytes() / MIB), (held, held));
+        }
     }
 }

@@ -67,8 +67,11 @@ impl Inodes {
         free_bytes.min(worth_bytes)
     }
 
+    /// Saving inodes takes blocks, so it must be they that run out first. A full XFS reports few
+    /// inodes only because it has few blocks to make them of.
     pub fn are_short(&self, space: &StatVfs) -> bool {
-        self.folder.is_some() && space.f_files > 0 && space.f_favail < FREE_WHEN_SHORT
+        let are_few = space.f_favail < FREE_WHEN_SHORT && space.f_favail <= space.f_bavail;
+        self.folder.is_some() && space.f_files > 0 && are_few
     }
 
     /// Keeps the empty file at `path`, if it lacks one. Returns whether it did.
@@ -142,6 +145,16 @@ mod tests {
         assert_eq!(free_bytes(&inodes, u64::MAX, u64::MAX), 9 * GIB);
         assert_eq!(free_bytes(&inodes, 0, 0), 9 * GIB);
         assert_eq!(free_bytes(&Inodes::default(), 9999, 0), 9 * GIB);
+    }
+
+    #[test]
+    fn a_disk_that_lacks_blocks_first_spends_none_on_saving_inodes() {
+        let are_short = |(f_favail, f_bavail)| {
+            let real = rustix::fs::statvfs(".").unwrap();
+            let space = StatVfs { f_files: 9999, f_favail, f_bavail, ..real };
+            Inodes::new(Path::new("unused"), GIB).are_short(&space)
+        };
+        assert_eq!([(670, 58), (670, 9999), (0, 0)].map(are_short), [false, true, true]);
     }
 
     #[test]

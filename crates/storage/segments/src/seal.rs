@@ -68,7 +68,12 @@ pub fn write_copy(log: &Reader, first: u64, entries: &[Vec<Bytes>]) -> Result<()
     }
     table.encode(name, &mut blocks, disk.block_bytes());
     let file = disk.open_to_write(&name.to_string())?;
-    file.write_at(0, &blocks)?;
+    if let Err(error) = file.write_at(0, &blocks) {
+        // On a full disk its part would hold room until the next start.
+        drop(file);
+        _ = disk.remove(&name.to_string());
+        return Err(error.into());
+    }
     file.sync()?;
     let segment = Segment { name, end: table.end(), bytes: blocks.len() as u64 };
     let segment = settle(&*disk, segment)?.expect("the copy has entries");

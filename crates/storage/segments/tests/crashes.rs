@@ -54,6 +54,21 @@ fn openings_that_join_leave_two_files_however_many_they_are() {
     }
 }
 
+#[test]
+fn a_join_that_meets_a_full_disk_leaves_no_file() {
+    let disk = Arc::new(MemoryDisk::new());
+    let open = || Log::open(disk.clone(), Options { segment_bytes: 1 << 20 }).unwrap();
+    for _ in 0..2 {
+        let mut log = open();
+        log.append(&[[7; 5000]]).unwrap();
+        log.sync().unwrap();
+    }
+    let (log, files) = (open(), disk.list().unwrap());
+    disk.set_capacity(files.iter().map(|(_, bytes)| bytes).sum::<u64>() + 5000);
+    log.reclaimer().join().unwrap();
+    assert_eq!(disk.list().unwrap(), files);
+}
+
 fn run(may_encrypt: bool, joins: bool) {
     for seed in 0..3000 {
         println!("seed {seed}");

@@ -191,11 +191,11 @@ impl Disk for RealDisk {
         if !self.is_short_of_inodes() {
             return fs::remove_file(path);
         }
-        // Whatever took the other inodes would take this one too.
+        // Whatever took the other inodes would take this one too, and so with its bytes.
+        let (ballast, bytes) = (self.account.ballast(), path.metadata()?.blocks() * 512);
         let emptied = empty(&path, || self.sync_names())?;
-        emptied
-            .filter(|it| !self.account.ballast().inodes.take_back(it))
-            .map_or(Ok(()), fs::remove_file)
+        ballast.take_back(bytes);
+        emptied.filter(|it| !ballast.inodes.take_back(it)).map_or(Ok(()), fs::remove_file)
     }
 
     fn retire(&self, name: &str) -> io::Result<()> {

@@ -148,15 +148,16 @@ impl Compactor {
         range: Range<Address>,
         live: &[Address],
     ) -> Result<(Vec<Address>, Vec<Arc<ValueFile>>)> {
-        let start = (vec![Newest::Absent; live.len()], Vec::new());
-        let (newest, unread) =
-            self.values.fold_files(&range, start, |(newest, unread), file| {
+        let start = (vec![Newest::Absent; live.len()], Vec::new(), Vec::new());
+        let (newest, unread, twins) =
+            self.values.fold_files(&range, start, |(newest, unread, twins), file| {
                 let mut at = live.partition_point(|it| it.slot < file.first);
                 let is_dead = |address, is_unreadable| {
                     at += live[at..].iter().take_while(|&&it| it < address).count();
-                    // This also drops the older of two copies.
-                    let is_dead = live.get(at) != Some(&address) || newest[at] == Newest::Present;
-                    if !is_dead && newest[at] == Newest::Absent {
+                    let is_dead = live.get(at) != Some(&address);
+                    if !is_dead && newest[at] == Newest::Present {
+                        twins.push(address);
+                    } else if !is_dead && newest[at] == Newest::Absent {
                         newest[at] =
                             if is_unreadable { Newest::Unreadable } else { Newest::Present };
                     }
@@ -170,6 +171,7 @@ impl Compactor {
                     dead => Ok(dead?.map(|dead| dead.iter().for_each(Located::mark_dead))),
                 }
             })?;
+        self.values.drop_older_copies(twins)?;
         let absent = live.iter().zip(newest).filter(|(_, newest)| *newest != Newest::Present);
         let absent = Vec::from_iter(absent.map(|(&address, _)| address));
         for file in &unread {

@@ -181,6 +181,21 @@ impl Values {
         }
     }
 
+    /// Of each value that has a sound copy, marks the older ones as dead. The newest may be a damaged
+    /// one: a repair goes to a file that may be older, and a restart forgets what was damaged.
+    pub(crate) fn drop_older_copies(&self, mut addresses: Vec<Address>) -> Result<()> {
+        addresses.sort_unstable();
+        for addresses in addresses.chunks(VALUES_AT_ONCE) {
+            let (copies, _) = self.locate_listed(addresses, u64::MAX)?;
+            let each = || copies.chunk_by(|a, b| a.cell.address == b.cell.address);
+            let sound = self.read_once(&Vec::from_iter(each().map(|own| own[0].clone())));
+            let is_sound = |it: &Located| sound.iter().any(|(found, _)| *found == it.cell.address);
+            let replaced = each().filter(|own| is_sound(&own[0])).flat_map(|own| &own[1..]);
+            replaced.for_each(Located::mark_dead);
+        }
+        Ok(())
+    }
+
     /// From the device, and without pushing out of the cache what clients read.
     pub(crate) fn read_once(&self, copies: &[Located]) -> Vec<(Address, Bytes)> {
         self.read_copies_by(

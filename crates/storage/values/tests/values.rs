@@ -222,6 +222,29 @@ fn a_truncation_outlives_a_power_cut_right_after_it() {
 }
 
 #[test]
+fn of_two_copies_a_release_keeps_the_newer_only_if_it_is_sound() {
+    for is_sound in [false, true] {
+        let (mut rig, address) = (Rig::new(0), Address::first_of(Slot(0)));
+        (rig.live, rig.end) = ([(address, vec![7; 1000])].into(), Slot(1));
+        let mut older = Vec::new();
+        for _ in 0..2 {
+            older = rig.disk.list().unwrap();
+            rig.appender.append(address, &[&[7; 1000]]).unwrap();
+            rig.appender.close().unwrap();
+        }
+        let newer = rig.disk.list().unwrap().into_iter().find(|it| !older.contains(it)).unwrap();
+        rig.disk.sync_names().unwrap();
+        rig.disk.edit(&newer.0, |bytes| bytes[500] ^= u8::from(!is_sound));
+        rig.values = Values::open(rig.disk.clone(), OPTIONS).unwrap();
+        rig.compactor = rig.values.compactor();
+        rig.compactor.release(EVERYTHING, &[address]).unwrap();
+        rig.compact(0);
+        assert_eq!(rig.values.get(address).unwrap().as_deref(), Some(&[7; 1000][..]));
+        assert!(rig.values.bytes_on_disk() < 2 * newer.1, "both are kept");
+    }
+}
+
+#[test]
 fn a_full_disk_is_freed_by_a_release() {
     let mut rig = Rig::new(0);
     rig.disk.set_capacity(50_000);

@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use dealing::{Entry, Value, ValueRef};
 use parking_lot::Mutex;
 use paxos::{Address, Slot};
@@ -148,11 +149,7 @@ impl ValueFiles {
     /// Those of the ascending `addresses` that are here. Opening one shows whether it is the right one.
     pub fn get_all(&self, mut addresses: Vec<Address>) -> Result<Vec<Value>> {
         addresses.dedup();
-        let value = |(address, payload)| {
-            let body = self.format.decode(payload).ok_or_else(|| self.disown(address))?;
-            Ok(Value { address, body })
-        };
-        self.files.get_all(&addresses)?.into_iter().map(value).collect()
+        self.decode(self.files.get_all(&addresses)?)
     }
 
     /// Those of the ascending `wanted` that are here under their keys.
@@ -187,7 +184,7 @@ impl ValueFiles {
         wanted: impl FnMut(Address) -> bool,
         bytes_max: usize,
     ) -> Result<(Vec<Value>, Address)> {
-        Ok(self.decode_page(self.files.read(range, wanted, bytes_max)?))
+        self.decode_page(self.files.read(range, wanted, bytes_max)?)
     }
 
     pub fn read_listed(
@@ -195,12 +192,12 @@ impl ValueFiles {
         addresses: &[Address],
         bytes_max: usize,
     ) -> Result<(Vec<Value>, Address)> {
-        Ok(self.decode_page(self.files.read_listed(addresses, bytes_max)?))
+        self.decode_page(self.files.read_listed(addresses, bytes_max)?)
     }
 
     /// See [`Values::scrub`]. It also checks the keys, and returns where to go on from.
     pub fn scrub(&self, from: Address, bytes_max: usize, live: &Live) -> Result<Address> {
-        let (found, end) = self.decode_page(self.files.scrub(from, bytes_max)?);
+        let (found, end) = self.decode_page(self.files.scrub(from, bytes_max)?)?;
         self.check_keys(&found, live).map(|()| end)
     }
 
@@ -237,10 +234,17 @@ impl ValueFiles {
         addresses
     }
 
-    fn decode_page(&self, page: Page) -> (Vec<Value>, Address) {
-        let value =
-            |(address, payload)| Some(Value { address, body: self.format.decode(payload)? });
-        (page.values.into_iter().filter_map(value).collect(), page.end)
+    fn decode_page(&self, page: Page) -> Result<(Vec<Value>, Address)> {
+        Ok((self.decode(page.values)?, page.end))
+    }
+
+    /// One whose key is lost counts as present in the files, so no fetch would replace it.
+    fn decode(&self, payloads: Vec<(Address, Bytes)>) -> Result<Vec<Value>> {
+        let value = |(address, payload)| {
+            let body = self.format.decode(payload).ok_or_else(|| self.disown(address))?;
+            Ok(Value { address, body })
+        };
+        payloads.into_iter().map(value).collect()
     }
 
     pub fn report(&self, addresses: impl IntoIterator<Item = Address>) {

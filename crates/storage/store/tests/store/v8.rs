@@ -111,6 +111,27 @@ fn it_is_read_as_it_is_and_then_goes_away_by_itself() {
     }
 }
 
+/// The first value is still in the clear, so it does not show that the keyring is another.
+#[test]
+fn values_whose_keys_were_lost_are_fetched_again_though_they_follow_old_ones() {
+    let (mut rig, disk, index) = written_by_v8(Sharing::Shamir, 0..0);
+    let used_bytes: u64 = disk.list().unwrap().iter().map(|it| it.1).sum();
+    // It has no room to convert any.
+    let tight = Options { quota_bytes: Some(used_bytes * 5 / 4), ..rig.options.clone() };
+    rig.resume(Folder::new(disk.clone(), index.clone(), tight).open().unwrap());
+    overwrite(&mut rig, 95..ROWS);
+    rig.idle();
+    assert!([".v2.", ".v3."].iter().all(|it| value_files(&disk).concat().contains(it)));
+
+    let options = Options { keyring: store::Keyring::new([&[9; 32]]), ..rig.options.clone() };
+    let (folder, start) = (Folder::new(disk, index, options), rig.reader.chain().start());
+    let created = rig.log.iter().flat_map(|entry| store::created_values(entry).unwrap());
+    let newest = created.last().unwrap().address;
+    let read = || folder.start_over(start).unwrap().reader.values(&[newest], usize::MAX);
+    assert!(matches!(read(), Err(store::Error::Damaged(_))), "it passes for present");
+    assert!(read().is_ok_and(|(found, _)| found.is_empty()));
+}
+
 /// A store that is low on space refuses puts, and then gives up its history.
 #[test]
 fn the_padding_of_sealed_values_does_not_make_a_store_low_on_space() {

@@ -108,8 +108,12 @@ func TestOnlyTheRightDiskKeyStartsAKeeperAndNoOtherHarmsIt(t *testing.T) {
 		return nil
 	}
 	unfinished := filepath.Join(keeper.Data(), ".tmpAbc123")
-	must(t, os.Link(left[0], unfinished))
+	unfinishedKey := filepath.Join(filepath.Dir(key), ".tmp-"+filepath.Base(key)+"-Abc123")
+	must(t, errors.Join(os.Link(left[0], unfinished), os.WriteFile(unfinishedKey, first, 0o600)))
 	must(t, rotate())
+	if _, err := os.Stat(unfinishedKey); err == nil {
+		t.Fatal("the former key is still in the file that an interrupted write left")
+	}
 	if _, err := os.Stat(unfinished); err == nil {
 		t.Fatal("the former key still opens the keyring that an interrupted write left")
 	}

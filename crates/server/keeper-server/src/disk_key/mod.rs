@@ -192,7 +192,13 @@ impl<'a> Folder<'a> {
             let path = std::path::absolute(path)?;
             let (parent, owner) = (path.parent().unwrap_or(&path), self.path.metadata()?.uid());
             folders::create(parent, folders::PRIVATE)?;
-            let mut file = tempfile::NamedTempFile::with_prefix_in(UNFINISHED, parent)?;
+            // An interrupted write may have left a key that is about to become a former one.
+            let prefix =
+                format!("{UNFINISHED}-{}-", path.file_name().unwrap_or_default().display());
+            let is_left = |it: &fs::DirEntry| it.file_name().to_string_lossy().starts_with(&prefix);
+            let mut left = folders::entries(parent)?.into_iter().filter(is_left);
+            left.try_for_each(|it| fs::remove_file(it.path()))?;
+            let mut file = tempfile::NamedTempFile::with_prefix_in(&prefix, parent)?;
             // Only root may give a file away, and anyone else is the keeper's own user.
             _ = fchown(&file, Some(owner), None);
             file.as_file_mut().write_all(bytes)?;

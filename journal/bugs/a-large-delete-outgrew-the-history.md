@@ -12,4 +12,6 @@
 
 **Cost.** After a store has shrunk for good, its history may still fill the former size, until `history_age`. Stores of over 3 GiB take one more lookup for each batch. It takes effect only at `upgrade`.
 
-**What is left.** A delete's own version repeats its key. If those take over a third of the peak, as with nearly all records deleted and values no longer than their keys, the oldest part still goes.
+**Tiny values.** A delete's own version repeats its key. With nearly all records deleted, and values no longer than their keys, those took over a third of the peak, and the oldest part still went.
+The history now has room for them too: as much again as was deleted, up to half of the live headers. So after a store of small records has shrunk for good, its history may fill twice the former size.
+The test is `so_can_a_delete_of_records_that_are_little_more_than_their_keys`.

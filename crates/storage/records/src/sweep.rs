@@ -66,7 +66,10 @@ impl Retention {
             tx.put(PEAK, &encode(&present_bytes), Default::default());
         }
         let peak_bytes = stored.max(present_bytes);
-        let allowed_bytes = peak_bytes / PEAK_DIVISOR + (peak_bytes - present_bytes);
+        let deleted_bytes = peak_bytes - present_bytes;
+        // A delete's own version repeats its key, and is smaller than the header that it ends.
+        let deletes_bytes = deleted_bytes.min(tx.header_bytes() / 2);
+        let allowed_bytes = peak_bytes / PEAK_DIVISOR + deleted_bytes + deletes_bytes;
         Ok(Self { bytes: self.bytes.max(allowed_bytes), ..self })
     }
 }

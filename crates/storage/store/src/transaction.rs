@@ -312,6 +312,11 @@ impl Transaction {
         self.totals.live_bytes + self.totals.value_bytes
     }
 
+    /// The part of [`Self::live_bytes`] that is not separate values.
+    pub fn header_bytes(&self) -> u64 {
+        self.totals.live_bytes
+    }
+
     /// Costs no lookup.
     pub fn configuration_version(&self) -> Option<u64> {
         self.totals.configuration_version(self.committed.shared.options.cluster)

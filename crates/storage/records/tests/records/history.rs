@@ -310,6 +310,27 @@ fn by_default_a_delete_of_everything_can_be_undone_and_history_stays_bounded() {
     }
 }
 
+/// K107.
+#[test]
+fn so_can_a_delete_of_records_that_are_little_more_than_their_keys() {
+    let retention = Retention { bytes: 50_000, ..Retention::from(&config::Tuning::default()) };
+    let mut rig = Rig::new(retention);
+    let key = |number: usize| format!("{number:0100}");
+    for first in (0..3000).step_by(100) {
+        rig.write_all((first..first + 100).map(|n| put(key(n), "v")));
+    }
+    rig.settle();
+    let (before, peak_bytes) = (rig.revision(), rig.reader.usage().live_bytes);
+    rig.write(delete("0", "a")).unwrap();
+    rig.settle();
+    assert!(matches!(rig.value_at(&key(0), before), Ok(Some(_))));
+    for _ in 0..200 {
+        rig.write_all((0..100).map(|n| put(key(n), "v")));
+    }
+    rig.settle();
+    assert!(rig.reader.usage().live_bytes < peak_bytes * 5 / 2);
+}
+
 #[test]
 fn history_says_which_revision_is_the_oldest_and_since_when() {
     let mut rig = Rig::new(FOREVER);

@@ -28,6 +28,15 @@ No node stopped, and records could be read after a failover.
 **Cost.** None in room: the budget is the same. A burst of deletes at the start of a pass is now slowed at once. The wait still grows with the log:
 at 250 million records a pass takes ten minutes, so a client that deletes 1 MiB at a time waits 75 s between two.
 
-## What is still open (K166)
+## One large delete held up all others (K166)
 
-That wait is longer than a request may take. No fix was tried: a larger budget spends the room that the pass needs in order to end. `one_large_delete_does_not_hold_the_next_past_its_deadline`, in `store`, is expected to fail.
+**Who found it.** The journal admitted it.
+
+**Cause.** A large command overdraws the budget, and every command then waited until the pass had made that good: longer than a request may take.
+
+**Fix.** Commands that write up to 16 KiB go on meanwhile, until they have spent a quarter of the budget. A larger one is refused with `too many requests`, as before.
+
+**Test.** `one_large_delete_does_not_hold_the_next_past_its_deadline`, in `store`.
+
+**Cost.** Clients can spend up to a quarter more in one pass, and a large delete that is refused has been executed first.
+Large deletes stay rationed, at 8 MiB for each pass by default. More would spend the room that the pass needs in order to end.

@@ -86,7 +86,8 @@ pub struct Work {
     /// How much history is to go for lack of space, in all, since the last run that had none due.
     pub history_due_bytes: u64,
     /// The log can do without a standby, so one that is nearly full gets cleaning, but stops no
-    /// write and costs no history. So does a disk that a pass has made low.
+    /// write and costs no history. So does a disk that a pass has made low, or an acceptor that
+    /// the others outvote.
     pub standby_low_on_space: bool,
     /// Whether commands are kept from this run, since they wait for cleaning.
     pub holds_clients: bool,
@@ -116,6 +117,8 @@ pub struct Standing {
     is_pass_at_leisure: bool,
     /// Whether low space has a pass under way.
     pub is_squeezing: bool,
+    /// Whether a pass would free a good part of what it rewrites.
+    pub has_much_garbage: bool,
     pub history_bytes: u64,
     /// Toward [`Work::history_due_bytes`].
     pub dropped_history_bytes: u64,
@@ -238,6 +241,7 @@ impl Executor {
                 && !pacer.is_near_limit(totals)
                 && pacer.squeeze_progress().is_none(),
             is_squeezing: pacer.squeeze_progress().is_some(),
+            has_much_garbage: pacer.has_much_garbage(totals),
             history_bytes: self.history_bytes,
             dropped_history_bytes: self.dropped_history_bytes,
             owed_bytes: pacer.owed_bytes(),
@@ -407,10 +411,13 @@ impl Executor {
             self.tx.discard();
             return Ok(Some(Err(TooLarge)));
         }
-        if self.budget.is_binding() && self.tx.written_bytes() > ORDINARY_COMMAND_BYTES {
+        let bytes = self.tx.written_bytes();
+        if self.budget.is_binding() && bytes > ORDINARY_COMMAND_BYTES
+            || self.budget.holds_command_of(bytes)
+        {
             return Err(Error::Refused(Lack::Cleaning));
         }
-        self.budget.spend(Writer::Clients, self.tx.written_bytes());
+        self.budget.spend(Writer::Clients, bytes);
         Ok(Some(self.end_command(reply.len()).map(|()| reply)))
     }
 

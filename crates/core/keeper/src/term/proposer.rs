@@ -395,6 +395,8 @@ impl Proposer {
         self.last_batch_commands = writes.len().max(1) as u32;
         let chunk = if has_chunk { self.gc_scanner.take_chunk() } else { None };
         let shortage = self.shortage.judge(leader, &self.standing, cx);
+        // It may lie, so it gets no pass that would free little.
+        let is_acceptor_cramped = leader.any_is_low_on_space() && self.standing.has_much_garbage;
         let costly = writes.iter().position(|queued| queued.stage == Stage::Costly);
         let version = leader.membership().version;
         let work = Work {
@@ -412,7 +414,9 @@ impl Proposer {
             low_on_space: shortage.stops_puts,
             history_due_bytes: shortage.history_due_bytes,
             holds_clients,
-            standby_low_on_space: shortage.is_low || cx.peers.any_is_low_on_space(cx.now),
+            standby_low_on_space: shortage.is_low
+                || cx.peers.any_is_low_on_space(cx.now)
+                || is_acceptor_cramped,
             room,
         };
         self.runs.start((writes, work), credit_bytes, leader, cx);

@@ -114,7 +114,11 @@ impl Leader {
 
     /// Whether a new slot would need an acceptor that is running out of disk.
     pub fn is_low_on_space(&self) -> bool {
-        self.links().any(|link| link.low_on_space) && !self.is_quorum(|link| !link.low_on_space)
+        self.any_is_low_on_space() && !self.is_quorum(|link| !link.low_on_space)
+    }
+
+    pub fn any_is_low_on_space(&self) -> bool {
+        self.links().any(|link| link.low_on_space)
     }
 
     /// Whether that is so by the committed limits alone.

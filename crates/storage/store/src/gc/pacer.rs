@@ -44,6 +44,9 @@ const CLEANED_PER_LOWERING: u64 = 8;
 /// 500 MB of values, and the operator would see no progress for all of those.
 const PASS_STEPS: u64 = 20;
 
+/// Garbage is much beyond this part of the live bytes. A pass then rewrites at most four bytes for one.
+const MUCH_GARBAGE_DIVISOR: u64 = 4;
+
 /// A log counts as at least this large when a pass for space is weighed.
 const SMALL_LOG_BYTES: u64 = 1 << 20;
 
@@ -198,6 +201,10 @@ impl Pacer {
     /// Whether clients would soon have to wait, unless the pass speeds up.
     pub fn is_near_limit(&self, totals: Totals) -> bool {
         self.log_bytes(totals) + self.margin(totals) / 2 > self.ceiling
+    }
+
+    pub fn has_much_garbage(&self, totals: Totals) -> bool {
+        self.garbage_bytes(totals) > totals.live_bytes / MUCH_GARBAGE_DIVISOR
     }
 
     pub fn budget(&self, totals: Totals) -> Budget {

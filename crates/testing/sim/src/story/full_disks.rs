@@ -157,6 +157,22 @@ fn garbage_that_makes_the_disks_low_costs_no_history() {
     }
 }
 
+/// The others have room, and the log is far below the size at which it would be cleaned.
+#[test]
+fn an_acceptor_that_garbage_makes_low_has_it_cleaned() {
+    let mut story = with_records(Small::Acceptors, 1024);
+    story.world.acceptors.iter().for_each(|it| it.machine.disk.set_capacity(1 << 20));
+    story.delete(10..60);
+    let revision = story.world.cx.oracle.history.latest().revision();
+    story.send(Operation::Compact { revision });
+    story.wait(5000 * MS);
+    let disk = story.world.acceptors[0].machine.disk.clone();
+    disk.set_capacity((1 << 20) - disk.free_bytes().unwrap() + RESERVE_BYTES - 10_000);
+    story.send(Operation::Put { key: 100, bytes: 10 });
+    story.wait(10_000 * MS);
+    assert!(disk.free_bytes().unwrap() > RESERVE_BYTES, "it stays low");
+}
+
 /// One of them has been overwritten.
 fn with_records(small: Small, separate_value_bytes: usize) -> Story {
     let tuning = Tuning {

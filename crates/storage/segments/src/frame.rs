@@ -11,7 +11,7 @@ use aligned_vec::{AVec, RuntimeAlign};
 use bytes::{Buf, BufMut, Bytes};
 
 use crate::name::Name;
-use crate::{MAC_BYTES, Salt};
+use crate::{MAC_BYTES, Salt, Search, Unreadable};
 
 pub const HEADER_BYTES: usize = 32;
 const MAGIC: [u8; 4] = [0xb1, 0x1d, 0x10, 0x96];
@@ -84,12 +84,21 @@ impl Header {
         })
     }
 
-    /// Each header at or after `from` in a whole file, with its offset.
-    pub fn search(file: &[u8], name: Name, from: usize) -> impl Iterator<Item = (usize, Self)> {
-        let rest = file.get(from..).unwrap_or_default();
-        memchr::memchr_iter(MAGIC[0], rest).filter_map(move |at| {
-            Some((from + at, Self::parse(&rest[at..], name.spot((from + at) as u32))?))
+    /// The first header at or after `from` that `fits`, with its offset.
+    pub fn search(
+        file: &mut Search,
+        name: Name,
+        from: usize,
+        fits: impl Fn(&(usize, Self)) -> bool,
+    ) -> Result<Option<(usize, Self)>, Unreadable> {
+        file.find(from, &MAGIC, HEADER_BYTES, |at, bytes| {
+            Some((at, Self::parse(bytes, name.spot(at as u32))?)).filter(&fits)
         })
+    }
+
+    /// Whether the payload is intact, after this header at `start`.
+    pub fn is_intact(&self, file: &mut Search, start: usize) -> Result<bool, Unreadable> {
+        file.sums_to(start + HEADER_BYTES..start + self.frame_bytes(), self.checksum)
     }
 
     pub fn frame_bytes(&self) -> usize {

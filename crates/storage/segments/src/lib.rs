@@ -71,6 +71,7 @@ mod recover;
 mod salt;
 mod scrub_pace;
 mod seal;
+mod search;
 mod table;
 mod unreadable;
 mod writer;
@@ -93,6 +94,7 @@ pub use reader::{Found, Reader};
 pub use reclaimer::Reclaimer;
 pub use salt::{MAC_BYTES, Salt, without_salt};
 pub use scrub_pace::ScrubPace;
+pub use search::Search;
 pub use unreadable::{
     Unreadable, check_readable, is_device_fault, probe, read_around_bad_sectors, retry_read,
 };

@@ -13,7 +13,7 @@ use bytes::{Buf, BufMut};
 
 use crate::frame::{Blocks, HEADER_BYTES, Header};
 use crate::name::Name;
-use crate::{Disk, File, MAC_BYTES, Unreadable, read_around_bad_sectors};
+use crate::{Disk, File, MAC_BYTES, Search, Unreadable};
 
 const FOOTER_BYTES: u64 = 8 + MAC_BYTES as u64;
 
@@ -116,7 +116,7 @@ impl Table {
 impl Scan {
     pub fn of(disk: &dyn Disk, file: &dyn File, name: Name) -> Result<Self, Unreadable> {
         let (first, block_bytes) = (name.first, disk.block_bytes());
-        let bytes = read_around_bad_sectors(disk, file, 0..file.length()?.min(u32::MAX.into()))?;
+        let mut file = Search::of(disk, file)?;
         let mut scan = Self { table: Table::empty_at(first), damaged: Vec::new(), synced: first };
         let mut at = 0;
         loop {
@@ -130,17 +130,17 @@ impl Scan {
                     None => false,
                 }
             };
-            let Some((start, header)) = Header::search(&bytes, name, at).find(plausible) else {
+            let Some((start, header)) = Header::search(&mut file, name, at, plausible)? else {
                 return Ok(scan);
             };
             for lost in expected..header.number {
                 scan.table.push(start as u32..start as u32);
                 scan.damaged.push(lost);
             }
-            if header.payload(&bytes[start..]).is_none() {
+            if !header.is_intact(&mut file, start)? {
                 scan.damaged.push(header.number);
             }
-            at = bytes.len().min(start + header.frame_bytes());
+            at = file.length().min(start + header.frame_bytes());
             scan.table.push(start as u32..at as u32);
             scan.synced = scan.synced.max(header.synced);
         }

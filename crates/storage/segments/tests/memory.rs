@@ -15,7 +15,6 @@ fn peak_bytes() -> u64 {
 
 /// K148. A provider can hand `recover` such a folder, with files of 2 GiB.
 #[test]
-#[should_panic(expected = "the file was held in memory")]
 fn a_long_file_without_a_table_is_not_held_whole() {
     let folder = tempfile::tempdir().unwrap();
     let disk = Arc::new(RealDisk::open(folder.path()).unwrap());

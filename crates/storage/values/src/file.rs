@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use lru::LruCache;
 use parking_lot::{Mutex, RwLock};
 use paxos::{Address, Slot};
-use segments::{Disk, Error, File, Result, Unreadable, read_around_bad_sectors};
+use segments::{Disk, Error, File, Result, Search, Unreadable, read_around_bad_sectors};
 
 use crate::format::{self, BLOCK_CELLS, Cell, FileId, TRAILER_BYTES, Trailer};
 use crate::name::{End, Name};
@@ -204,9 +204,7 @@ impl ValueFile {
         let length = handle.length()?;
         let (trailer, cells) = match self.read_table(disk, handle, length)? {
             Some((trailer, cells)) => (Some(trailer), cells),
-            None => {
-                (None, format::scan(&read_around_bad_sectors(disk, handle, 0..length)?, self.id))
-            }
+            None => (None, format::scan(Search::of(disk, handle)?, self.id)?),
         };
         if is_open {
             state.end = cells.last().map_or(self.first, |last| last.address.slot + 1);

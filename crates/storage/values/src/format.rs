@@ -15,7 +15,7 @@ use std::ops::Range;
 
 use bytes::{Buf, BufMut};
 use paxos::{Address, Slot};
-use segments::{Disk, FileWriter, MAC_BYTES, Salt};
+use segments::{Disk, FileWriter, MAC_BYTES, Salt, Search, Unreadable};
 
 const MAGIC: [u8; 4] = [0xb1, 0x1d, 0x7a, 0x1e];
 pub const HEADER_BYTES: usize = 32;
@@ -127,25 +127,19 @@ pub fn put_frame(
 }
 
 /// The intact frames of a whole file, ascending.
-pub fn scan(file: &[u8], id: FileId) -> Vec<Cell> {
+pub fn scan(mut file: Search, id: FileId) -> Result<Vec<Cell>, Unreadable> {
     let (mut cells, mut at) = (Vec::<Cell>::new(), 0);
-    let magic = memchr::memmem::Finder::new(&MAGIC);
-    while let Some(skipped) = magic.find(&file[at..])
-        && let Ok(offset) = u32::try_from(at + skipped)
-    {
-        at = offset as usize + 1;
-        let Some((cell, checksum)) = parse_header(&file[offset as usize..], offset, id) else {
-            continue;
-        };
+    let parse = |offset: usize, header: &[u8]| parse_header(header, offset as u32, id);
+    while let Some((cell, checksum)) = file.find(at, &MAGIC, HEADER_BYTES, parse)? {
         // A damaged payload is skipped too, or forged headers could have each byte summed again and again.
-        at = file.len().min(cell.frame().end as usize);
-        if checked_payload(&file[offset as usize..], cell, checksum).is_some()
+        at = cell.frame().end as usize;
+        if file.sums_to(cell.offset as usize + HEADER_BYTES..at, checksum)?
             && cells.last().is_none_or(|last| last.address < cell.address)
         {
             cells.push(cell);
         }
     }
-    cells
+    Ok(cells)
 }
 
 /// Every frame with an intact payload, whoever wrote it and for whichever file.

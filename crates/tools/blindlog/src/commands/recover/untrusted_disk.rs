@@ -11,8 +11,10 @@ use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use segments::{Disk, File, RealDisk, Unreadable};
 
-/// Files may be read whole, and none that an acceptor writes is larger.
+/// No file that an acceptor writes is larger.
 pub const FILE_BYTES_MAX: u64 = 2 << 30;
+/// Each entry came in one message of at most 128 MiB, and no table or run of entries is longer.
+const READ_BYTES_MAX: usize = 160 << 20;
 /// An honest folder's holes are the unwritten ends of a few segments.
 const HOLE_BYTES_MAX: u64 = 4 << 30;
 /// A file system that compresses also saves the zeros that pad each sync to a block. Of the 4 KiB,
@@ -129,7 +131,8 @@ impl File for WatchedFile {
     }
 
     fn read_at(&self, offset: u64, length: usize) -> Result<Vec<u8>, Unreadable> {
-        self.failed_reads.note(self.file.read_at(offset, length))
+        // What a forged length claims beyond that counts as damage, as if the file ended there.
+        self.failed_reads.note(self.file.read_at(offset, length.min(READ_BYTES_MAX)))
     }
 
     fn read_into(&self, offset: u64, to: &mut [u8]) -> Result<usize, Unreadable> {
@@ -164,6 +167,16 @@ mod tests {
     use rand::Rng;
 
     use super::*;
+
+    /// K148
+    #[test]
+    fn no_length_that_a_folder_claims_is_held_in_memory() {
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::File::create(folder.path().join("a")).unwrap().set_len(FILE_BYTES_MAX).unwrap();
+        let disk = UntrustedDisk::open(folder.path(), &FailedReads::default()).unwrap();
+        let read = |length| disk.open("a").unwrap().read_at(0, length).unwrap().len();
+        assert_eq!([read(1 << 20), read(1 << 30)], [1 << 20, READ_BYTES_MAX]);
+    }
 
     /// To its reader, a compressed file is one that takes fewer blocks than its length.
     #[test]

@@ -159,6 +159,12 @@ func TestFromBlindlogWithShards(t *testing.T) {
 					t.Fatalf("the revision of %s went back from %d to %d", key, theirs, reached)
 				}
 				requireRefusal(t, "compacted", func(ctx context.Context) error { _, err := ours.Get(ctx, key, clientv3.WithRev(reached-1)); return err })
+				// TP4: the shard has other partitions than the one that this watcher followed.
+				watching, stop := context.WithTimeout(t.Context(), cluster.Patience)
+				resumed := <-ours.Watch(watching, key, clientv3.WithRev(theirs+1))
+				if stop(); resumed.CompactRevision == 0 {
+					t.Fatalf("a watch of %s was resumed after the source's revision %d", key, theirs)
+				}
 			}
 		})
 	}

@@ -68,7 +68,7 @@ impl Import {
         }
         let (map, mut theirs) =
             (ShardMap::load(cluster)?, one_by_one(self.source.records(Bytes::new(), 0)));
-        let mut is_same = now.values().max() == Some(&copied);
+        let mut is_same = super::shards::opening_revision(&now) == copied;
         while is_same && let Some(theirs) = theirs.try_next().await? {
             let ours = shards[usize::from(map.shard_of(&theirs.key).0)].try_next().await?;
             is_same = ours.is_some_and(|ours| self.is_same(&theirs, &ours));

@@ -2,7 +2,8 @@
 //!
 //! Such a source shows history only one partition at a time, and cannot list the partitions whose
 //! keys were all deleted. A history that lacked those would give wrong answers, so none is kept. Every
-//! shard of the target goes on from the highest revision of any, so no client sees one go back.
+//! shard of the target goes on from beyond the highest revision of any. So no client sees one go back,
+//! and no watch is resumed in a shard that now has other partitions.
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -11,6 +12,11 @@ use transfer::{Load, Phase};
 use super::Import;
 use super::switch_over::{Revisions, SwitchOver, WRITTEN_MEANWHILE};
 use crate::output::say;
+
+/// The revision at which the target opens, if the source's shards have ended at these.
+pub(super) fn opening_revision(source: &Revisions) -> i64 {
+    source.values().copied().fold(1, i64::max) + i64::from(source.len() > 1)
+}
 
 impl Import {
     /// Returns once the target has all that the source has, and may open.
@@ -35,7 +41,7 @@ impl Import {
             let checked = self.check_records(0, &mut Bytes::new(), usize::MAX).await;
             if self.source.shard_revisions().await? == still {
                 checked?;
-                load.advance_all(still.values().copied().fold(1, i64::max)).await?;
+                load.advance_all(opening_revision(&still)).await?;
                 return Ok((load, still));
             }
             say(WRITTEN_MEANWHILE);

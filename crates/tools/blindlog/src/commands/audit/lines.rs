@@ -18,13 +18,18 @@ const SORTED_MAX: usize = 500_000;
 
 pub struct Lines {
     waiting: BinaryHeap<Reverse<Waiting>>,
-    /// The best that is known of each witnessed call, by its time, keeper and serial. With it is a hash
-    /// of that event's lines, since both may know the same.
-    best: BTreeMap<(u64, usize, u16), (Knowledge, u64)>,
-    keepers: Vec<String>,
+    keepers: Vec<Calls>,
     count: u64,
     pages: HashSet<u128>,
     out: BufWriter<Stdout>,
+}
+
+/// One keeper's latest witnessed calls. Its own events can come after any number of the others'.
+struct Calls {
+    keeper: String,
+    /// The best that is known of each, by its time and serial. With it is a hash of that event's
+    /// lines, since both may know the same.
+    best: BTreeMap<(u64, u16), (Knowledge, u64)>,
 }
 
 /// Lines go by time, and then in the order they were read. A witnessed call has the time at which it
@@ -75,7 +80,6 @@ impl Lines {
     pub fn new() -> Self {
         Self {
             waiting: BinaryHeap::new(),
-            best: BTreeMap::new(),
             keepers: Vec::new(),
             count: 0,
             pages: HashSet::new(),
@@ -124,26 +128,30 @@ impl Lines {
             && let Some(Reverse((time_ms, twin, _, line))) = self.waiting.pop()
         {
             let is_outdone = |it: Twin| {
-                self.best
-                    .get(&(time_ms, it.keeper, it.serial))
+                self.keepers[it.keeper]
+                    .best
+                    .get(&(time_ms, it.serial))
                     .is_some_and(|best| best.0 > it.knowledge)
             };
             if !twin.is_some_and(is_outdone) {
                 writeln!(self.out, "{line}")?;
             }
         }
-        while self.best.len() > SORTED_MAX {
-            self.best.pop_first();
+        for Calls { best, .. } in &mut self.keepers {
+            while best.len() > SORTED_MAX {
+                best.pop_first();
+            }
         }
         Ok(())
     }
 
     fn twin_of(&mut self, page: &Page, Event { ending, .. }: &Event) -> Option<Twin> {
         let Tally::Serial(serial) = ending.tally else { return None };
-        let keeper = self.keepers.iter().position(|it| *it == page.keeper).unwrap_or_else(|| {
-            self.keepers.push(page.keeper.clone());
-            self.keepers.len() - 1
-        });
+        let keeper =
+            self.keepers.iter().position(|it| it.keeper == page.keeper).unwrap_or_else(|| {
+                self.keepers.push(Calls { keeper: page.keeper.clone(), best: BTreeMap::new() });
+                self.keepers.len() - 1
+            });
         let knowledge =
             (matches!(ending.outcome, Outcome::Ok | Outcome::CompareFailed), ending.revision);
         Some(Twin { keeper, serial, knowledge })
@@ -152,7 +160,7 @@ impl Lines {
     /// Returns false if its twin has just these lines.
     fn note(&mut self, time_ms: u64, twin: Twin, lines: &[String]) -> bool {
         let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(lines);
-        let best = self.best.entry((time_ms, twin.keeper, twin.serial)).or_default();
+        let best = self.keepers[twin.keeper].best.entry((time_ms, twin.serial)).or_default();
         let known = (twin.knowledge, hash);
         std::mem::replace(best, known.max(*best)) != known
     }
@@ -191,4 +199,25 @@ impl<'a> Line<'a> {
 /// JSON has no place for bytes that are not UTF-8, so those are escaped as in `\xff`.
 fn text(bytes: &[u8]) -> Cow<'_, str> {
     str::from_utf8(bytes).map_or_else(|_| bytes.escape_ascii().to_string().into(), Cow::from)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// TN1
+    #[test]
+    fn a_paused_keepers_call_is_remembered_however_busy_the_others_are() {
+        let mut lines = Lines::new();
+        let calls = |name: &str| Calls { keeper: name.into(), best: BTreeMap::new() };
+        lines.keepers = vec![calls("paused"), calls("busy")];
+        let saved = |keeper| Twin { keeper, serial: 0, knowledge: (true, 7) };
+        assert!(lines.note(0, saved(0), &[]));
+        for time_ms in 1..=SORTED_MAX as u64 + 1 {
+            lines.note(time_ms, saved(1), &[]);
+        }
+        lines.print_down_to(SORTED_MAX).unwrap();
+        assert_eq!(lines.keepers[1].best.len(), SORTED_MAX);
+        assert!(!lines.note(0, saved(0), &[]), "its twin would be printed too");
+    }
 }

@@ -78,6 +78,13 @@ impl Change<'_> {
             }
             _ => {}
         }
+        let (before, limits) = (old.txn_limits(), new.txn_limits());
+        if limits.operations < before.operations || limits.bytes < before.bytes {
+            let (operations, bytes) = (limits.operations, ByteSize(limits.bytes as u64));
+            found.push(format!(
+                "Transactions of over {operations} operations or {bytes} are refused."
+            ));
+        }
         let mut limits = BTreeMap::<_, Vec<_>>::new();
         for node in self.new.nodes() {
             // One that is added is held against what the old file would have given it.

@@ -157,6 +157,8 @@ fn a_change_is_dangerous_if_it_could_discard_history_or_refuse_writes() {
         ("", "quota_bytes = '500GB'"),
         ("quota_bytes = '2TB'", "quota_bytes = '1TB'"),
         ("", "reserve_bytes = '1TB'"),
+        ("txn_operations_max = 1000", "txn_operations_max = 200"),
+        ("txn_bytes_max = '4MiB'", "txn_bytes_max = '2MiB'"),
         ("reserve_bytes = '64MiB'", "reserve_bytes = '64MiB'\nbatch_bytes_max = '1TB'"),
     ] {
         let dangers = |old, new| Change { old: &with(old), new: &with(new) }.dangers().len();

@@ -43,6 +43,11 @@ pub fn accept(cluster: &Cluster, signed: &Path) -> Result<String> {
         return Err(Error::file(signed, problem));
     }
     let [request_path, key_path] = paths(cluster, holder);
+    // A command that stopped at a later file is run again with the same files.
+    let present = read_certificates(&certificate_path(cluster, holder));
+    if present.is_ok_and(|it| it == chain) && !is_requested(cluster, holder) {
+        return Ok(holder.to_owned());
+    }
     let key = fs::read_to_string(&key_path)
         .map_err(|_| Error::file(signed, format!("no request for {holder} is waiting")))?;
     Credentials::read(&certificate_path(cluster, AUTHORITY), &key_path, signed)?;

@@ -137,6 +137,12 @@ impl Editor {
         self.consent.obtain(&change.dangers())
     }
 
+    /// Asks before the command's own edits, which are to end in `outcome`, as well as the file's.
+    pub fn confirm_outcome(&mut self, outcome: &Cluster) -> Result<()> {
+        let committed = self.committed.cluster(self.file.path());
+        self.consent.obtain(&Change { old: &committed, new: outcome }.dangers())
+    }
+
     /// Checks the file as the leader would, and commits nothing.
     pub async fn rehearse(&self) -> Result<()> {
         let mut draft = self.draft()?;

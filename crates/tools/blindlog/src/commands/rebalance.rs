@@ -74,6 +74,10 @@ pub async fn run(args: Args) -> Result<()> {
         queue.iter().for_each(|next| wanted[usize::from(id.0)].apply(next));
     }
     args.room.run(&editor, &wanted).await?;
+    // More shards on a machine leave less of its quota to each one's audit trail.
+    let mut outcome = editor.draft()?;
+    queues.keys().try_for_each(|id| outcome.set_shard(&wanted[usize::from(id.0)]))?;
+    editor.confirm_outcome(&outcome.parse()?)?;
     announce(&queues);
     // The file may list new machines that have not been applied.
     editor.commit(editor.draft()?).await?;

@@ -413,6 +413,7 @@ fn an_existing_ca_signs_requests_and_later_hands_over_a_key() {
     for name in node_names(&site).iter().map(String::as_str).chain(["client", "pharmacy"]) {
         sign(name, "-copy_extensions copy").unwrap();
     }
+    admin(&site, "cert accept signed.pem").expect("the same file may be given again");
     let _nodes = start_from_bundles(&site);
     assert!(call(&site, "machines/pharmacy", "put prescription/1 aspirin"));
 

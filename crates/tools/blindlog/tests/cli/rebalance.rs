@@ -116,3 +116,21 @@ fn erase_counts_on_no_drained_node_until_it_has_dropped_its_shards() {
     site.signal(&["acceptor-1", "acceptor-2", "acceptor-3"], Signal::KILL);
     eventually("the keeper to be unready", || readiness(21) == 503);
 }
+
+#[test]
+fn moves_that_would_shorten_the_audit_trail_are_asked_about() {
+    let site = Site::new();
+    let _dev = site.dev("--shards 6");
+    add_keeper(&site);
+    let client = format!("127.0.0.1:{}", site.base_port + 33);
+    add_node(&site, "far", 32, &format!("role = 'keeper'\nzone = 'site-b'\nclient = {client:?}"));
+    let name = "name = \"spare\"";
+    let limited = site.config().replace(name, &format!("{name}\nquota_bytes = '1GiB'"));
+    fs::write(site.path("cluster.toml"), limited).unwrap();
+    site.run("apply --yes").unwrap();
+    let _spares = ["spare", "far"].map(|name| site.serve(name));
+    site.run("rebalance").unwrap();
+    let before = site.config();
+    assert_refused(site.run("rebalance --drain far"), "The audit trail beyond");
+    assert_eq!(site.config(), before);
+}

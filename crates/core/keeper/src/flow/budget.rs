@@ -102,6 +102,11 @@ impl Budget {
         self.bytes = self.bytes.clamp(self.bytes_min as f64, BYTES_MAX as f64);
     }
 
+    /// Starts again from the least size, as TCP does after a timeout.
+    pub fn collapse(&mut self) {
+        self.bytes = self.bytes_min as f64;
+    }
+
     /// Moves towards the first size as time passes, unless it is smaller and is being used.
     pub fn fade(&mut self, bytes_under_way: usize, now: Duration) {
         let elapsed = now - std::mem::replace(&mut self.faded_at, now);

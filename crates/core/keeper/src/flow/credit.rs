@@ -6,6 +6,7 @@
 //! Credit comes back in lumps, and is spent evenly over a round trip, as TCP paces its window. Otherwise
 //! the lumps would merge, and links would be jammed and idle by turns.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use config::Tuning;
@@ -34,9 +35,12 @@ pub(crate) struct Credit {
     /// So that three keepers cannot overflow the leader's queue.
     bytes_max: usize,
     spent: HeldBytes,
+    /// The bytes of that by when they were spent.
+    spent_at: BTreeMap<Duration, usize>,
     /// All that the leader has taken: of this keeper's writes, and of every keeper's.
     taken_bytes: (usize, u64),
-    /// The last round trip, unless it was late.
+    /// The last round trip, unless it was late. It is capped, since a very slow pace would leave
+    /// the credit unused, and so let it fade upwards.
     round_trip: Duration,
     /// When all that has been spent would have been, at an even pace.
     paced_to: Duration,
@@ -63,6 +67,7 @@ impl Credit {
             budget,
             bytes_max: tuning.queue_bytes.div_ceil(4),
             spent: HeldBytes::default(),
+            spent_at: BTreeMap::new(),
             taken_bytes: (0, 0),
             round_trip: Duration::ZERO,
             paced_to: Duration::ZERO,
@@ -76,6 +81,10 @@ impl Credit {
     pub fn poll(&mut self, now: Duration) {
         self.paced_to = self.paced_to.max(std::mem::replace(&mut self.polled_at, now));
         self.budget.fade(self.spent.total(), now);
+        // Whatever holds that write up, many more behind it would time out, and still fill the link.
+        if self.spent_at.keys().next().is_some_and(|&at| now - at > self.request_timeout / 4) {
+            self.budget.collapse();
+        }
     }
 
     /// For a client that is alone. Others still find room beside it: see [`HeldBytes`].
@@ -103,6 +112,7 @@ impl Credit {
     pub fn spend(&mut self, client: ClientId, bytes: usize, now: Duration) -> Ticket {
         let was_alone = self.spent.total() == 0;
         self.spent.add(client, bytes);
+        *self.spent_at.entry(now).or_default() += bytes;
         let part = (bytes as f64 / self.bytes() as f64).min(1.0);
         self.paced_to += self.round_trip.max(self.trip_min).mul_f64(part * PACING_PART);
         Ticket { client, bytes, spent_at: now, taken_before: self.taken_bytes, was_alone }
@@ -118,7 +128,7 @@ impl Credit {
         let mut last = None;
         self.taken_bytes.1 = self.taken_bytes.1.max(wait.taken_bytes);
         for ticket in tickets {
-            self.spent.remove(ticket.client, ticket.bytes);
+            self.refund(&ticket);
             self.taken_bytes.0 += ticket.bytes;
             last = Some(ticket);
         }
@@ -134,13 +144,18 @@ impl Credit {
             let was_alone = was_alone && self.spent.total() == 0;
             self.budget
                 .observe(Sample { took, queued: wait.time, bytes, was_alone, shortfall }, now);
-            self.round_trip = took.min(self.budget.aim());
+            self.round_trip = took.min(self.budget.aim()).min(self.request_timeout / 8);
         }
     }
 
-    /// For a write that ended with no word of when it was taken, and so shows no rate.
-    pub fn refund(&mut self, ticket: Ticket) {
+    /// Alone, this is for a write that ended with no word of when it was taken, and so shows no rate.
+    pub fn refund(&mut self, ticket: &Ticket) {
         self.spent.remove(ticket.client, ticket.bytes);
+        let bytes = self.spent_at.get_mut(&ticket.spent_at).expect("a ticket is refunded once");
+        *bytes -= ticket.bytes;
+        if *bytes == 0 {
+            self.spent_at.remove(&ticket.spent_at);
+        }
     }
 }
 

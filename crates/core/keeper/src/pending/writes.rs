@@ -432,7 +432,7 @@ impl Writes {
             self.sent.remove(&id).expect("the caller has looked");
         if to == self.latest.ballot {
             self.latest.unanswered_bytes -= waiting.write.weight();
-            ticket.into_iter().for_each(|it| self.latest.credit.refund(it));
+            ticket.iter().for_each(|it| self.latest.credit.refund(it));
         }
         waiting
     }

@@ -54,6 +54,23 @@ fn a_keeper_behind_a_very_slow_link_answers_in_time_and_slows_no_other() {
     }
 }
 
+/// K158. Its link carries seven writes a second, and it is offered three or fourteen times that.
+#[test]
+fn a_keeper_behind_a_very_slow_link_saves_most_of_what_that_carries() {
+    for count in [2, 10] {
+        let mut story = idle();
+        let slow = story.keepers()[2];
+        story.afflict([Node::Keeper(slow)], CappedLink);
+        let slow = usize::from(slow.0);
+        story.saved_of([slow], count, 100 * MS, 250);
+        for _ in 0..5 {
+            let saved = story.saved_of([slow], count, 100 * MS, 20);
+            let waited = story.world.cx.now - story.world.keepers[slow].served[0];
+            assert!(saved > 10 && waited < 3000 * MS, "{saved} in 2 s, the last after {waited:?}");
+        }
+    }
+}
+
 /// It is offered 200 writes a second. Its link carries 120, or 60 if each is also fed to the other.
 #[test]
 fn a_standby_whose_link_is_full_of_its_own_writes_does_not_feed_the_other() {

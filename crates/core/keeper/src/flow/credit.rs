@@ -14,6 +14,7 @@ use store::ClientId;
 
 use super::budget::{Budget, Sample};
 use super::held_bytes::HeldBytes;
+use super::queue::is_small;
 use super::window::WINDOW_BYTES_MIN;
 use crate::messages::Wait;
 
@@ -37,6 +38,7 @@ pub(crate) struct Credit {
     spent: HeldBytes,
     /// The bytes of that by when they were spent.
     spent_at: BTreeMap<Duration, usize>,
+    spent_on_small: HeldBytes,
     /// All that the leader has taken: of this keeper's writes, and of every keeper's.
     taken_bytes: (usize, u64),
     /// The last round trip, unless it was late. It is capped, since a very slow pace would leave
@@ -68,6 +70,7 @@ impl Credit {
             bytes_max: tuning.queue_bytes.div_ceil(4),
             spent: HeldBytes::default(),
             spent_at: BTreeMap::new(),
+            spent_on_small: HeldBytes::default(),
             taken_bytes: (0, 0),
             round_trip: Duration::ZERO,
             paced_to: Duration::ZERO,
@@ -105,13 +108,19 @@ impl Credit {
         (self.paced_to > now + self.trip_min / 2).then(|| self.paced_to - self.trip_min / 4)
     }
 
-    pub fn has_room_for(&self, client: ClientId, now: Duration) -> bool {
-        self.paused_until(now).is_none() && !self.spent.has_no_part_for(client, self.bytes())
+    /// Whatever large writes have spent, small ones have the least credit.
+    pub fn has_room_for(&self, client: ClientId, bytes: usize, now: Duration) -> bool {
+        let passes_large = is_small(bytes)
+            && self.spent.total() > self.spent_on_small.total()
+            && !self.spent_on_small.is_full_for(client, CREDIT_BYTES_MIN.min(self.bytes_max));
+        passes_large
+            || self.paused_until(now).is_none() && !self.spent.has_no_part_for(client, self.bytes())
     }
 
     pub fn spend(&mut self, client: ClientId, bytes: usize, now: Duration) -> Ticket {
         let was_alone = self.spent.total() == 0;
         self.spent.add(client, bytes);
+        self.spent_on_small.add(client, bytes * usize::from(is_small(bytes)));
         *self.spent_at.entry(now).or_default() += bytes;
         let part = (bytes as f64 / self.bytes() as f64).min(1.0);
         self.paced_to += self.round_trip.max(self.trip_min).mul_f64(part * PACING_PART);
@@ -151,6 +160,8 @@ impl Credit {
     /// Alone, this is for a write that ended with no word of when it was taken, and so shows no rate.
     pub fn refund(&mut self, ticket: &Ticket) {
         self.spent.remove(ticket.client, ticket.bytes);
+        self.spent_on_small
+            .remove(ticket.client, ticket.bytes * usize::from(is_small(ticket.bytes)));
         let bytes = self.spent_at.get_mut(&ticket.spent_at).expect("a ticket is refunded once");
         *bytes -= ticket.bytes;
         if *bytes == 0 {
@@ -180,7 +191,7 @@ mod tests {
                 queue.extend([now; 20]);
                 credit.poll(now * MS);
                 while let Some(came) =
-                    queue.pop_front_if(|_| credit.has_room_for(ClientId(0), now * MS))
+                    queue.pop_front_if(|_| credit.has_room_for(ClientId(0), BYTES, now * MS))
                 {
                     on_links.push((
                         now + *way,

@@ -14,6 +14,6 @@ pub(crate) use credit::{CREDIT_BYTES_MIN, Credit, Ticket};
 pub use held_bytes::HeldBytes;
 pub(crate) use held_bytes::is_full;
 pub(crate) use overload::Overload;
-pub(crate) use queue::{Queue, Waiting};
+pub(crate) use queue::{Queue, Waiting, is_small};
 pub(crate) use throttle::{CatchUpThrottle, Laggards, Node};
 pub(crate) use window::{WINDOW_BYTES_MIN, Window};

@@ -12,8 +12,13 @@ use store::ClientId;
 
 use crate::messages::{RequestId, Write};
 
-/// So much of its share a connection may save up: a few records. A write that weighs more is large.
+/// So much of its share a connection may save up: a few records.
 const SAVED_BYTES_MAX: u64 = 32 << 10;
+
+/// Small writes pass large ones: here, for the credit, and in the leader's queue.
+pub(crate) fn is_small(weight: usize) -> bool {
+    weight as u64 <= SAVED_BYTES_MAX
+}
 
 pub(crate) struct Waiting {
     pub write: Write,
@@ -90,6 +95,10 @@ impl Queue {
         Some(self.lines.get(&client)?.turns.first()?.1)
     }
 
+    pub fn weight_of(&self, id: RequestId) -> usize {
+        self.writes[&id].1.write.weight()
+    }
+
     pub fn clients(&self) -> impl Iterator<Item = ClientId> {
         self.lines.keys().copied()
     }
@@ -108,7 +117,7 @@ impl Queue {
             *turn
         };
         let mut turn = advance(last_turn);
-        if weight as u64 <= SAVED_BYTES_MAX {
+        if is_small(weight) {
             turn = advance(last_small_turn);
         }
         *bytes += weight;
@@ -141,7 +150,7 @@ impl Queue {
         self.bytes -= weight;
         *bytes -= weight;
         // Otherwise each large write would wait longer than the one before it.
-        if weight as u64 > SAVED_BYTES_MAX {
+        if !is_small(weight) {
             *last_small_turn = (*last_small_turn + weight as u64).min(*last);
         }
         if line.turns.is_empty() {

@@ -1,4 +1,4 @@
-//! A [`FairQueue`] is a [`WriteQueue`] for each client, and decides whose writes go next.
+//! A [`FairQueue`] is a [`WriteQueue`] for each client's small writes and one for its large ones, and decides whose writes go next.
 //!
 //! It is start-time fair queueing (Goyal, Vin and Cheng, 1996). A client is charged for the work
 //! that its writes turn out to take, and the one that has been charged least goes first. So a flood
@@ -10,16 +10,24 @@ use std::time::Duration;
 use store::ClientId;
 
 use super::write_queue::{Queued, WriteQueue};
+use crate::flow::is_small;
 use crate::messages::fill;
+
+/// A client, and whether these are its small writes. Each line is charged like a client of its own.
+type Line = (ClientId, bool);
+
+fn line_of(queued: &Queued) -> Line {
+    (queued.client_id, is_small(queued.write.weight()))
+}
 
 #[derive(Default)]
 pub(super) struct FairQueue {
     /// None of these is empty.
-    queues: BTreeMap<ClientId, WriteQueue>,
+    queues: BTreeMap<Line, WriteQueue>,
     /// The virtual time: where the clients stand that are not in `ahead`. Nobody saves up credit.
     clock: u64,
     /// The virtual times of the clients that have had more than their turn.
-    ahead: BTreeMap<ClientId, u64>,
+    ahead: BTreeMap<Line, u64>,
 }
 
 impl FairQueue {
@@ -36,11 +44,12 @@ impl FairQueue {
     }
 
     pub fn bytes_of(&self, client: ClientId) -> usize {
-        self.queues.get(&client).map_or(0, WriteQueue::bytes)
+        let queues = self.queues.range((client, false)..=(client, true));
+        queues.map(|(_, queue)| queue.bytes()).sum()
     }
 
     pub fn push(&mut self, queued: Queued) {
-        self.queues.entry(queued.client_id).or_default().push(queued);
+        self.queues.entry(line_of(&queued)).or_default().push(queued);
     }
 
     pub fn warmed(&self) -> impl Iterator<Item = &Queued> {
@@ -49,17 +58,17 @@ impl FairQueue {
 
     /// As [`WriteQueue::requeue`].
     pub fn requeue(&mut self, unreached: impl Iterator<Item = Queued>) {
-        let mut by_client = BTreeMap::<_, Vec<_>>::new();
-        unreached.for_each(|queued| by_client.entry(queued.client_id).or_default().push(queued));
-        for (client, writes) in by_client {
-            self.queues.entry(client).or_default().requeue(writes.into_iter());
+        let mut by_line = BTreeMap::<_, Vec<_>>::new();
+        unreached.for_each(|queued| by_line.entry(line_of(&queued)).or_default().push(queued));
+        for (line, writes) in by_line {
+            self.queues.entry(line).or_default().requeue(writes.into_iter());
         }
     }
 
-    /// Each goes to the front of its client's queue, in order.
+    /// Each goes to the front of its line, in order.
     pub fn put_back(&mut self, writes: Vec<Queued>) {
         for queued in writes.into_iter().rev() {
-            self.queues.entry(queued.client_id).or_default().put_back([queued].into_iter());
+            self.queues.entry(line_of(&queued)).or_default().put_back([queued].into_iter());
         }
     }
 
@@ -68,8 +77,8 @@ impl FairQueue {
         let turns = self.turns();
         let weights = self.in_turn(turns.clone()).take(count_max).map(|it| it.write.weight());
         let (count, mut taken) = (fill(weights, bytes_max), Vec::new());
-        for client in turns {
-            let queue = self.queues.get_mut(&client).expect("it has a turn");
+        for line in turns {
+            let queue = self.queues.get_mut(&line).expect("it has a turn");
             taken.extend(queue.take_first(queue.len().min(count - taken.len())));
         }
         self.queues.retain(|_, queue| !queue.is_empty());
@@ -80,8 +89,8 @@ impl FairQueue {
     pub fn charge(&mut self, taken: &[Queued], work: impl IntoIterator<Item = u64>) {
         let (mut clock, mut last) = (self.clock, None);
         for (queued, work) in taken.iter().zip(work) {
-            let time = self.ahead.entry(queued.client_id).or_insert(self.clock);
-            if last.replace(queued.client_id) != Some(queued.client_id) {
+            let time = self.ahead.entry(line_of(queued)).or_insert(self.clock);
+            if last.replace(line_of(queued)) != Some(line_of(queued)) {
                 clock = clock.max(*time);
             }
             *time += work + queued.write.weight() as u64;
@@ -90,7 +99,7 @@ impl FairQueue {
         self.ahead.retain(|_, time| *time > clock);
     }
 
-    /// `due_by` is given the bytes that a client has here, and says which of its deadlines count as past.
+    /// `due_by` is given the bytes that a line has, and says which of its deadlines count as past.
     pub fn take_expired(&mut self, due_by: impl Fn(usize) -> Duration) -> Vec<Queued> {
         let expired = Vec::from_iter(
             self.queues.values_mut().flat_map(|it| it.take_expired(due_by(it.bytes()))),
@@ -104,16 +113,16 @@ impl FairQueue {
     }
 
     /// Among equals, the client that has waited longest goes first.
-    fn turns(&self) -> Vec<ClientId> {
-        let mut turns = Vec::from_iter(self.queues.iter().map(|(&client, queue)| {
-            (self.ahead.get(&client), queue.iter().next().map(|first| first.deadline), client)
+    fn turns(&self) -> Vec<Line> {
+        let mut turns = Vec::from_iter(self.queues.iter().map(|(&line, queue)| {
+            (self.ahead.get(&line), queue.iter().next().map(|first| first.deadline), line)
         }));
         turns.sort_unstable();
-        turns.into_iter().map(|(.., client)| client).collect()
+        turns.into_iter().map(|(.., line)| line).collect()
     }
 
-    fn in_turn(&self, turns: Vec<ClientId>) -> impl Iterator<Item = &Queued> {
-        turns.into_iter().flat_map(|client| self.queues[&client].iter())
+    fn in_turn(&self, turns: Vec<Line>) -> impl Iterator<Item = &Queued> {
+        turns.into_iter().flat_map(|line| self.queues[&line].iter())
     }
 }
 

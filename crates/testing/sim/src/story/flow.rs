@@ -9,6 +9,7 @@ use super::Story;
 use super::scripts::{MS, acceptor, calm};
 use super::slow_machines::Fault::*;
 use crate::context::{Dice, Node};
+use crate::hosts::SlowDisk;
 use crate::network::{Cut, Uplink};
 use crate::oracle::Operation;
 
@@ -83,6 +84,27 @@ fn a_standby_whose_link_is_full_of_its_own_writes_does_not_feed_the_other() {
         let (_, saved) = (saved_in(100), saved_in(100));
         assert!(saved > 1000, "{saved} in ten seconds");
     }
+}
+
+/// K174. Each keeper is offered far more in large writes than the disks take, as an heir is at first.
+#[test]
+fn a_small_write_passes_the_large_ones_of_its_client_all_the_way() {
+    let mut story = idle();
+    let disk =
+        SlowDisk { per_sync: 30 * MS, per_byte: Duration::from_nanos(100), ..SlowDisk::default() };
+    for node in story.world.nodes() {
+        story.world.machine(node).0.slow_disk = disk;
+    }
+    let put = |story: &mut Story, keeper: usize, key, bytes| {
+        story.world.keepers[keeper].call(Some(Operation::Put { key, bytes }), &mut story.world.cx);
+    };
+    (0..90).for_each(|it| put(&mut story, it % 3, 0, 120_000));
+    story.wait(50 * MS);
+    let began = story.world.cx.now;
+    (0..3).for_each(|keeper| put(&mut story, keeper, 1, 10));
+    story.require("the small writes", |world| world.keepers.iter().all(|it| it.served[0] >= began));
+    let took = story.world.cx.now - began;
+    assert!(took < 300 * MS, "the small writes took {took:?}");
 }
 
 /// Three acceptors are sent all that they would be, but late, as behind a full link.

@@ -145,7 +145,9 @@ impl Scorer {
                 || resource.is_blocked(own, limits);
             // Flow control keeps queues short, so a leader at its limit may seem quick. Once a rival
             // passes, the leader pads too, but by so little that the rival still carries more in all.
-            if scene.others.iter().any(|it| resource.of(it).passes_trial) {
+            // Passes that an heir sees during its election were meant for the leader before it.
+            if scene.is_settled_leader && scene.others.iter().any(|it| resource.of(it).passes_trial)
+            {
                 self.has_rival_until[resource as usize] = now + limits.wait;
             }
             let has_rival = now < self.has_rival_until[resource as usize];

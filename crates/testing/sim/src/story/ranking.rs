@@ -96,6 +96,21 @@ fn a_leader_that_waits_for_its_acceptors_has_no_disk_tried() {
     assert_eq!(padding_bytes, 0);
 }
 
+/// K174. Both standbys pass the trial, so the heir sees a pass as it campaigns.
+#[test]
+fn an_heir_does_not_pad_its_disk_during_its_election() {
+    let mut story = busy();
+    let ([leader, heir, _], fault) = (story.keepers(), Sync(NEVER));
+    story.afflict([Node::Keeper(leader)], fault);
+    while story.world.keepers[usize::from(heir.0)].ballot().is_none() {
+        story.wait(MS);
+    }
+    story.world.keepers[usize::from(heir.0)].probes.clear();
+    story.require_heir(&[heir], fault);
+    let padding_bytes: u64 = story.world.keepers[usize::from(heir.0)].probes.iter().sum();
+    assert_eq!(padding_bytes, 0);
+}
+
 #[test]
 fn a_stalled_job_or_a_slow_link_soon_costs_the_lead() {
     for (fault, millis_max) in [(Jobs(Lane::Executor, NEVER), 1750), (Delay(300 * MS), 1350)] {

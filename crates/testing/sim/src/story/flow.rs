@@ -82,7 +82,7 @@ fn a_standby_whose_link_is_full_of_its_own_writes_does_not_feed_the_other() {
         story.world.cx.network.uplinks.insert(Node::Keeper(slow), uplink);
         let mut saved_in = |steps| story.saved_of([slow.0.into()], 20, 100 * MS, steps);
         let (_, saved) = (saved_in(100), saved_in(100));
-        assert!(saved > 1000, "{saved} in ten seconds");
+        assert!(saved > 1170, "{saved} in ten seconds");
     }
 }
 

@@ -32,6 +32,7 @@ func TestAnOverloadedKeeperBehindOneMegabitStillSavesWrites(t *testing.T) {
 		})
 	}
 	puts.Wait()
+	t.Logf("saved %d", saved.Load())
 	if rate := float64(saved.Load()) / lasting.Seconds(); rate < carried/2 {
 		t.Errorf("the thin link saves %.1f writes a second, and carries %d", rate, carried)
 	}

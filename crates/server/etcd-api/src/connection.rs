@@ -422,7 +422,7 @@ impl Connection {
                 audit::try_to_fold_all(&api.host, shard.shard).await;
                 shard.execute(&witness, |to| records::erase_command(&request, to)).await
             }
-            Question::Flush => self.flush_trail().await,
+            Question::Flush => self.flush_trail(decode(message)?).await,
             Question::Search => self.search_trail(decode(message)?, user).await,
             Question::Erasures => {
                 let request: etcd_proto::ErasuresRequest = decode(message)?;

@@ -21,7 +21,7 @@ mod target;
 mod trail;
 mod writes;
 
-pub use self::trail::flush_trail;
+pub use self::trail::{flush_trail, flush_trail_of_leaver};
 pub use account::{Erased, Erasure, Erasures};
 pub use changes::changes_a_record;
 pub use endpoints::Tls;

@@ -1,19 +1,22 @@
 //! Reads the audit trail of [one shard](Source::of_shard).
 
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::Result;
-use config::Cluster;
+use config::{Cluster, Node};
 use etcd_proto::TrailRequest;
 use etcd_proto::trail_client::TrailClient;
 use futures_util::future::join_all;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{Stream, StreamExt, TryStreamExt};
+use tokio::time::timeout;
 use trail::{Copied, Found, Purpose, Query, Search};
 
 use crate::endpoints::Endpoints;
 use crate::{Source, Tls};
 
+const LEAVER_PATIENCE: Duration = Duration::from_secs(6);
 /// Stretches of pages are searched side by side, at all the shard's keepers.
 const STRETCHES_AT_ONCE: u64 = 6;
 const STRETCH_PAGES_MAX: u64 = 4096;
@@ -24,16 +27,29 @@ const STRETCHES_MAX: u64 = 1 << 14;
 
 /// Keepers store their events every few seconds. This has each store them now.
 pub async fn flush_trail(cluster: &Cluster, say: fn(String)) {
-    let flush = async |keeper: &config::Node| {
-        let call = async |channel| TrailClient::new(channel).flush(TrailRequest::default()).await;
-        let asked = async {
-            Endpoints::new(keeper.client.as_slice(), Some(&Tls::of(cluster)))?.call_once(call).await
-        };
-        if let Err(error) = asked.await {
-            say(format!("The latest calls to {} may be missing: {error:#}.", keeper.name));
-        }
+    join_all(cluster.keepers().map(|keeper| flush(cluster, keeper, false, say))).await;
+}
+
+/// Comes just before the commit that shuts `keeper` out. It may be dead or stolen, so the wait is bounded.
+pub async fn flush_trail_of_leaver(cluster: &Cluster, keeper: &Node, say: fn(String)) {
+    if timeout(LEAVER_PATIENCE, flush(cluster, keeper, true, say)).await.is_err() {
+        say_what_is_missing(keeper, "it did not store them in time", say);
+    }
+}
+
+async fn flush(cluster: &Cluster, keeper: &Node, is_leaving: bool, say: fn(String)) {
+    let request = TrailRequest { is_leaving, ..TrailRequest::default() };
+    let call = async |channel| TrailClient::new(channel).flush(request).await;
+    let asked = async {
+        Endpoints::new(keeper.client.as_slice(), Some(&Tls::of(cluster)))?.call_once(call).await
     };
-    join_all(cluster.keepers().map(flush)).await;
+    if let Err(error) = asked.await {
+        say_what_is_missing(keeper, &format!("{error:#}"), say);
+    }
+}
+
+fn say_what_is_missing(keeper: &Node, why: &str, say: fn(String)) {
+    say(format!("The latest calls to {} may be missing from the audit trail: {why}.", keeper.name));
 }
 
 impl Source {
@@ -90,7 +106,7 @@ impl Source {
     /// It may get through only some of them.
     pub async fn search_pages(&self, query: &Query, pages: Range<u64>) -> Result<Found> {
         let search = postcard::to_stdvec(&Search { query: query.clone(), pages })?.into();
-        let request = TrailRequest { shard: self.shard_number(), search };
+        let request = TrailRequest { shard: self.shard_number(), search, is_leaving: false };
         let call = async |channel| {
             TrailClient::new(channel)
                 .max_decoding_message_size(usize::MAX)

@@ -41,14 +41,21 @@ impl Connection {
         if self.book.is_used() {
             self.api.flushes.mark_start(waited).await;
             self.api.flushes.spool.await_note(self.book.last_note()).await;
+            self.api.flushes.flush_if_leaving().await;
         }
     }
 
-    pub async fn flush_trail(&self) -> Result<Answer, Status> {
+    pub async fn flush_trail(&self, request: TrailRequest) -> Result<Answer, Status> {
         self.api.gate.check(&self.caller, crate::rights::Need::Administration).await?;
         let host = &self.api.host;
         let folds = join_all(host.shards().into_keys().map(|shard| queue::fold_all(host, shard)));
-        match tokio::time::timeout(FLUSH_PATIENCE, join(self.api.flushes.flush(), folds)).await {
+        let flush = async {
+            self.api.flushes.flush().await;
+            if request.is_leaving {
+                self.api.flushes.prepare_to_leave().await;
+            }
+        };
+        match tokio::time::timeout(FLUSH_PATIENCE, join(flush, folds)).await {
             Ok(_) => Ok(Answer::of(&TrailResponse::default())),
             Err(_) => {
                 Err(Status::failed_precondition("blindlog: the log has no room or no leader"))

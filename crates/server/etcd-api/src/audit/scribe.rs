@@ -11,12 +11,12 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use keeper::{Refusal, State, Trouble};
 use keeper_server::{Command, Handle, Host};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use paxos::ShardId;
 use store::ClientId;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::{JoinHandle, JoinSet};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use trail::{Note, Outcome, PAGE_BYTES, Page, Recorder, Sheet, Who};
 
 use super::spool::{Spool, Writer};
@@ -36,6 +36,8 @@ const CLIENTS_STOP_TIME: Duration = Duration::from_millis(3750);
 const STALL_TIME: Duration = Duration::from_secs(5);
 /// How long a run's first answers can be held up by the mark of its start.
 const MARK_PATIENCE: Duration = Duration::from_secs(1);
+/// How long the command that shuts a keeper out may take to commit that.
+const LEAVING_TIME: Duration = Duration::from_secs(10);
 /// With so much held, the books that have an eighth of it are stored before their time.
 const EARLY_BYTES: usize = 512 << 10;
 /// So many full pages are on their way at once, or up to 64 times as many small ones.
@@ -58,6 +60,8 @@ pub struct Flushes {
     done: watch::Sender<u64>,
     /// Whether the run's start is in the log, or has been waited for in vain.
     is_marked: Arc<AtomicBool>,
+    /// Until then, answers wait for their events.
+    leaves_by: Arc<RwLock<Option<Instant>>>,
     pub(super) spool: Spool,
 }
 
@@ -133,6 +137,19 @@ impl Flushes {
             let Some(patience) = MARK_PATIENCE.checked_sub(waited) else { return };
             _ = Box::pin(timeout(patience, self.flush())).await;
             self.is_marked.store(true, Relaxed);
+        }
+    }
+
+    /// A keeper that is shut out stores no more, and never runs again. So from now on it gathers nothing.
+    pub async fn prepare_to_leave(&self) {
+        *self.leaves_by.write() = Some(Instant::now() + LEAVING_TIME);
+        self.flush().await;
+    }
+
+    pub async fn flush_if_leaving(&self) {
+        let leaves_by = *self.leaves_by.read();
+        if let Some(end) = leaves_by.filter(|&end| Instant::now() < end) {
+            _ = Box::pin(timeout_at(end, self.flush())).await;
         }
     }
 

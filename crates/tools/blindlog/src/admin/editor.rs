@@ -8,7 +8,8 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use config::{Change, Cluster, Role};
+use config::{Change, Cluster, Node, Role};
+use futures_util::future::join_all;
 use keeper_server::admin;
 use membership::{Configuration, Proposal, Refusal};
 use net::pki;
@@ -178,6 +179,11 @@ impl Editor {
         let text = draft.document.to_string();
         let former_key = self.committed.cluster(path).site_key_check;
         let restarts = self.notice_of_restarts();
+        let before = self.committed.cluster(path);
+        let leaves =
+            |old: &&Node| edited.node(&old.name).is_none_or(|it| it.generation != old.generation);
+        let flush = |keeper| transfer::flush_trail_of_leaver(&before, keeper, say);
+        join_all(before.keepers().filter(leaves).map(flush)).await;
         self.committed = match announce_wait(admin::propose(&self.file, &text, self.patience)).await
         {
             Err(unknown @ admin::Error::Unknown(_)) => {

@@ -211,3 +211,22 @@ fn a_share_that_left_a_provider_counts_until_its_slots_are_trimmed() {
         site.run(swap).is_ok()
     });
 }
+
+/// TN2
+#[test]
+fn the_trail_has_every_read_that_a_replaced_keeper_answered() {
+    let site = Site::new();
+    let _dev = site.dev("");
+    site.etcdctl("put patient/7 penicillin").unwrap();
+    let read = || usize::from(site.etcdctl("get patient/7").is_ok());
+    let mut answered = (0..20).map(|_| read()).sum::<usize>();
+    std::thread::scope(|scope| {
+        let replacing = scope.spawn(|| site.run("replace --node keeper-a2").unwrap());
+        while !replacing.is_finished() {
+            answered += read();
+        }
+    });
+    let trail = site.run("audit").unwrap();
+    let recorded = trail.lines().filter(|it| it.contains(r#""method":"Range""#)).count();
+    assert!(answered > 10 && recorded >= answered, "the trail has {recorded} of {answered} reads");
+}

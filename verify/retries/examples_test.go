@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -35,18 +36,29 @@ func (a *awkward) serve(_ any, call grpc.ServerStream) error {
 		return err
 	}
 	header := &pb.ResponseHeader{Revision: 1}
+	token, _ := url.ParseQuery(append(metadata.ValueFromIncomingContext(call.Context(), "token"), "")[0])
 	switch filepath.Base(method) {
 	case "Put":
-		token, _ := url.ParseQuery(append(metadata.ValueFromIncomingContext(call.Context(), "token"), "")[0])
 		if !token.Has("blindlog-request-id") || token.Get("blindlog-user") != a.user {
 			return status.Errorf(codes.InvalidArgument, "the token has only %v", token)
 		}
-		if _, isRepeated := a.ids.LoadOrStore(token.Get("blindlog-request-id"), true); !isRepeated {
+		tries, _ := a.ids.LoadOrStore(token.Get("blindlog-request-id"), new(atomic.Int64))
+		switch tries.(*atomic.Int64).Add(1) {
+		case 1:
 			return status.Error(codes.Unknown, "etcdserver: request timed out")
+		case 2:
+			return status.Error(codes.DeadlineExceeded, "as if its link were too slow")
+		}
+		if deadline, _ := call.Context().Deadline(); time.Until(deadline) < 11*time.Second {
+			return status.Error(codes.InvalidArgument, "this try has no more time than the last")
 		}
 		return call.SendMsg(&pb.PutResponse{Header: header, PrevKv: &mvccpb.KeyValue{Value: make([]byte, 5<<20)}})
 	case "Range":
 		return status.Error(codes.Unknown, "etcdserver: permission denied")
+	case "Compact":
+		if ids := token["blindlog-request-id"]; len(ids) != 1 || ids[0] != "own" {
+			return status.Errorf(codes.InvalidArgument, "the caller's id became %q", ids)
+		}
 	case "DeleteRange":
 		return status.Error(codes.Unknown, "etcdserver: request timed out")
 	case "Leader":
@@ -56,7 +68,7 @@ func (a *awkward) serve(_ any, call grpc.ServerStream) error {
 			return status.Error(codes.InvalidArgument, "this waiter would lose its place")
 		}
 	case "LeaseKeepAlive":
-		if a.renewals.Add(1) == 1 {
+		if number := a.renewals.Add(1); number == 1 || number == 3 {
 			<-call.Context().Done()
 		}
 		return call.SendMsg(&pb.LeaseKeepAliveResponse{Header: header, ID: 7, TTL: 15})
@@ -67,7 +79,7 @@ func (a *awkward) serve(_ any, call grpc.ServerStream) error {
 	return call.SendMsg(&pb.LeaseRevokeResponse{Header: header})
 }
 
-// TB1, TB3, TB6, TB9, TB12, TH2, TH6, TP1, TP2, AP12 and US8. Each program in testdata takes the place of an example.
+// TB1, TB3, TB6, TB9, TB12, TH2, TH6, TP1 to TP3, TP6, TP8, AP12 and US8. Each program in testdata takes the place of an example.
 func TestEveryExampleCopesWithAnAwkwardKeeper(t *testing.T) {
 	// Only for its certificates, and for a first keeper that is down.
 	c := cluster.ForTest(t, cluster.Options{})

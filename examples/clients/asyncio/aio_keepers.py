@@ -30,7 +30,9 @@ def uuid7() -> str:
 
 def with_id(metadata: Metadata) -> Metadata:
     """The token repeats blindlog's fields, since `etcd grpc-proxy` forwards no other."""
-    fields = [*(metadata or ()), ("blindlog-request-id", uuid7())]
+    fields = list(metadata or ())
+    if "blindlog-request-id" not in dict(fields):
+        fields.append(("blindlog-request-id", uuid7()))
     return [*fields, ("token", urlencode([it for it in fields if it[0].startswith("blindlog-")]))]
 
 
@@ -54,13 +56,17 @@ class Once:
         # The library enforces a caller's timeout by itself.
         async def call(request: object, metadata: Metadata = None, **_: object) -> Any:
             metadata = with_id(metadata)
-            end, pause = time.monotonic() + PATIENCE_SECONDS, 0.05
+            end, pause, try_seconds = time.monotonic() + PATIENCE_SECONDS, 0.05, TRY_SECONDS
             for turn in itertools.count(next(self.turns)):
                 try:
-                    return await senders[turn % len(senders)](request, timeout=TRY_SECONDS, metadata=metadata)
+                    seconds = min(try_seconds, end - time.monotonic())
+                    return await senders[turn % len(senders)](request, timeout=seconds, metadata=metadata)
                 except grpc.aio.AioRpcError as error:
                     if not is_passing(error) or time.monotonic() > end:
                         raise
+                    if error.code().name == "DEADLINE_EXCEEDED":
+                        # It may be too large to cross its link in that time.
+                        try_seconds *= 2
                 await asyncio.sleep(pause)
                 pause = min(2 * pause, 2)
 

@@ -5,7 +5,8 @@ import { readFileSync } from "node:fs";
 
 import { connectivityState, InterceptingCall, status } from "@grpc/grpc-js";
 import { DelegateBackoff, handleWhen, retry } from "cockatiel";
-import { Etcd3, GRPCResourceExhastedError, GRPCUnavailableError, GRPCUnknownError, isRecoverableError } from "etcd3";
+import { Etcd3, isRecoverableError } from "etcd3";
+import { GRPCDeadlineExceededError, GRPCResourceExhastedError, GRPCUnavailableError, GRPCUnknownError } from "etcd3";
 // It carries its time, so a try that comes too late is refused.
 import { v7 as uuid7 } from "uuid";
 
@@ -15,7 +16,7 @@ const TRY_MS = 10_000;
 const CONNECT_MS = 5000;
 const SHUNNED_MS = 1000;
 
-// The id of the call that is being tried, and when to give up on it.
+// The id of the call that is being tried, when to give up on it, and how long a try may take.
 const current = new AsyncLocalStorage();
 
 function isPassing(error) {
@@ -31,6 +32,10 @@ const retries = retry(
   handleWhen((error) => isPassing(error) && timeLeft() > 0),
   { backoff: new DelegateBackoff(pause) },
 );
+retries.onRetry(({ error }) => {
+  // It may be too large to cross its link in that time.
+  if (error instanceof GRPCDeadlineExceededError) current.getStore().eachMs *= 2;
+});
 
 // The library picks keepers at random. This has it pass over one that was just found unreachable.
 function shunning() {
@@ -70,9 +75,9 @@ function withId(call) {
   const tries = current.getStore();
   // The caller's deadline is for all tries together.
   tries.end = Math.min(tries.end, call.callOptions.deadline ?? Infinity);
-  const deadline = Math.min(tries.end, Date.now() + TRY_MS);
+  const deadline = Math.min(tries.end, Date.now() + tries.eachMs);
   const start = (metadata, listener, next) => {
-    metadata.set("blindlog-request-id", tries.id);
+    if (metadata.get("blindlog-request-id").length === 0) metadata.set("blindlog-request-id", tries.id);
     // `etcd grpc-proxy` forwards no other field.
     const ours = Object.entries(metadata.getMap()).filter(([name]) => name.startsWith("blindlog-"));
     metadata.set("token", new URLSearchParams(ours).toString());
@@ -97,7 +102,8 @@ export function connect() {
     },
     faultHandling: {
       global: {
-        execute: (call) => current.run({ id: uuid7(), end: Date.now() + PATIENCE_MS }, () => retries.execute(call)),
+        execute: (call) =>
+          current.run({ id: uuid7(), end: Date.now() + PATIENCE_MS, eachMs: TRY_MS }, () => retries.execute(call)),
       },
       // The library's circuit breakers would end the tries during a failover.
       host: shunning,

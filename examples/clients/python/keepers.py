@@ -36,7 +36,9 @@ def uuid7() -> str:
 
 def with_id(metadata: Metadata) -> Metadata:
     """The token repeats blindlog's fields, since `etcd grpc-proxy` forwards no other."""
-    fields = [*(metadata or ()), ("blindlog-request-id", uuid7())]
+    fields = list(metadata or ())
+    if "blindlog-request-id" not in dict(fields):
+        fields.append(("blindlog-request-id", uuid7()))
     return [*fields, ("token", urlencode([it for it in fields if it[0].startswith("blindlog-")]))]
 
 
@@ -59,16 +61,20 @@ class Once:
             metadata = with_id(metadata)
             renewals = list(request) if method == "LeaseKeepAlive" else None
             end, pause = time.monotonic() + min(timeout or PATIENCE_SECONDS, PATIENCE_SECONDS), 0.05
+            try_seconds = TRY_SECONDS
             for turn in itertools.count(next(self.turns)):
                 send = getattr(self.stubs[turn % len(self.stubs)], method)
                 try:
-                    seconds = min(TRY_SECONDS, end - time.monotonic())
+                    seconds = min(try_seconds, end - time.monotonic())
                     if renewals is not None:
                         return list(send(iter(renewals), seconds, metadata=metadata))
                     return send(request, seconds, metadata=metadata)
                 except grpc.RpcError as error:
                     if not is_passing(error) or time.monotonic() + pause > end:
                         raise
+                    if error.code().name == "DEADLINE_EXCEEDED":
+                        # It may be too large to cross its link in that time.
+                        try_seconds *= 2
                 time.sleep(pause)
                 pause = min(2 * pause, 2)
 

@@ -25,8 +25,14 @@ func main() {
 	expect(err, "<nil>")
 	_, err = client.Get(ctx, "k")
 	expect(err, "permission denied")
+	_, err = client.Compact(metadata.AppendToOutgoingContext(ctx, "blindlog-request-id", "own"), 1)
+	expect(err, "<nil>")
 	_, err = client.KeepAliveOnce(ctx, 7)
 	expect(err, "<nil>")
+	renewals, err := client.KeepAlive(ctx, 7)
+	if expect(err, "<nil>"); <-renewals == nil {
+		panic("a lease was given up at its first renewal")
+	}
 	call := func(method string) error {
 		return client.ActiveConnection().Invoke(ctx, method, &pb.StatusRequest{}, &pb.LeaseRevokeResponse{})
 	}

@@ -7,12 +7,15 @@ import { InterceptingCall } from "@grpc/grpc-js";
 import { connect } from "./keepers.js";
 
 const client = connect();
-function start(metadata, listener, next) {
-  metadata.set("blindlog-user", "a&b");
-  next(metadata, listener);
+function withField(name, value) {
+  function start(metadata, listener, next) {
+    metadata.set(name, value);
+    next(metadata, listener);
+  }
+  return { interceptors: [(options, nextCall) => new InterceptingCall(nextCall(options), { start })] };
 }
-const nameUser = (options, nextCall) => new InterceptingCall(nextCall(options), { start });
-await client.put("k").value("v").options({ interceptors: [nameUser] });
+await client.put("k").value("v").options(withField("blindlog-user", "a&b"));
+await client.kv.compact({ revision: 1 }, withField("blindlog-request-id", "own"));
 await assert.rejects(client.get("k").exec(), /permission denied/);
 // No delete is ever answered. The tries must end with the caller's deadline, and not after five minutes.
 const deadline = new Date(Date.now() + 500);

@@ -12,3 +12,5 @@ try:
 except grpc.RpcError as error:
     told = error.details()
 assert "permission denied" in told
+client.metadata = (("blindlog-request-id", "own"),)
+client.compact(1)

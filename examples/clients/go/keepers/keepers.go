@@ -46,6 +46,8 @@ func Connect() (*clientv3.Client, error) {
 		Endpoints:   strings.Split(os.Getenv("ETCDCTL_ENDPOINTS"), ","),
 		TLS:         identity,
 		DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(once), grpc.WithChainStreamInterceptor(timeRenewals)},
+		// The library gives up a lease whose first renewal takes longer, whatever its TTL.
+		DialTimeout: 4 * renewalTimeout,
 		// Only pings tell a watch or a waiting lock that its keeper has frozen.
 		DialKeepAliveTime:    10 * time.Second,
 		DialKeepAliveTimeout: 5 * time.Second,
@@ -64,13 +66,17 @@ func once(ctx context.Context, method string, request, reply any, conn *grpc.Cli
 	}
 	ctx, stop := limited(ctx, patience)
 	defer stop()
-	named, namedAt := withID(ctx), time.Now()
+	named, namedAt, timeout := withID(ctx), time.Now(), tryTimeout
 	for pause := 50 * time.Millisecond; ; pause = min(2*pause, 2*time.Second) {
-		try, cancel := limited(named, tryTimeout)
+		try, cancel := limited(named, timeout)
 		err := invoke(try, method, request, reply, conn, options...)
 		cancel()
 		if !isPassing(status.Convert(err)) {
 			return err
+		}
+		if status.Code(err) == codes.DeadlineExceeded {
+			// It may be too large to cross its link in that time.
+			timeout = min(2*timeout, patience)
 		}
 		select {
 		case <-time.After(pause):
@@ -95,8 +101,10 @@ func isPassing(answer *status.Status) bool {
 
 // withID also repeats blindlog's metadata in the only field that `etcd grpc-proxy` forwards.
 func withID(ctx context.Context) context.Context {
-	// It carries its time, so a try that comes too late is refused.
-	ctx = metadata.AppendToOutgoingContext(ctx, "blindlog-request-id", uuid.Must(uuid.NewV7()).String())
+	if given, _ := metadata.FromOutgoingContext(ctx); given["blindlog-request-id"] == nil {
+		// It carries its time, so a try that comes too late is refused.
+		ctx = metadata.AppendToOutgoingContext(ctx, "blindlog-request-id", uuid.Must(uuid.NewV7()).String())
+	}
 	ours := url.Values{}
 	all, _ := metadata.FromOutgoingContext(ctx)
 	for name, values := range all {

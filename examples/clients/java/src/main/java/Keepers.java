@@ -20,7 +20,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -93,23 +93,23 @@ public class Keepers implements ClientInterceptor {
     boolean waits = Set.of("Lock", "Campaign").contains(method.getBareMethodName());
     var ours = options.withStreamTracerFactory(new Token());
     return new Once<>(
-        () -> channel.newCall(method, waits ? ours : ours.withDeadlineAfter(10, SECONDS)),
-        waits);
+        deadline -> channel.newCall(method, waits ? ours : ours.withDeadline(deadline)), waits);
   }
 
   /** Gives a call an id, and sends it until it is answered. Keepers ignore the id of a read. */
   static class Once<Q, A> extends ClientCall<Q, A> {
-    final Supplier<ClientCall<Q, A>> newTry;
+    final Function<Deadline, ClientCall<Q, A>> newTry;
     final boolean waits;
     UUID id;
     volatile Deadline end;
+    volatile long trySeconds = 10;
     Listener<A> caller;
     Metadata headers;
     Q request;
     volatile boolean isCancelled;
     ClientCall<Q, A> call;
 
-    Once(Supplier<ClientCall<Q, A>> newTry, boolean waits) {
+    Once(Function<Deadline, ClientCall<Q, A>> newTry, boolean waits) {
       this.newTry = newTry;
       this.waits = waits;
       takeNewId();
@@ -157,10 +157,12 @@ public class Keepers implements ClientInterceptor {
         // The lease still finds its key in the queue.
         takeNewId();
       }
-      call = newTry.get();
+      call = newTry.apply(Deadline.after(trySeconds, SECONDS).minimum(end));
       var copy = new Metadata();
       copy.merge(headers);
-      copy.put(key("blindlog-request-id"), id.toString());
+      if (!copy.containsKey(key("blindlog-request-id"))) {
+        copy.put(key("blindlog-request-id"), id.toString());
+      }
       call.start(
           new Listener<>() {
             A answer;
@@ -182,6 +184,10 @@ public class Keepers implements ClientInterceptor {
                 var unknown = Status.ABORTED.withDescription("the outcome is unknown: " + status);
                 caller.onClose(unknown, trailers);
               } else {
+                if (status.getCode() == Status.Code.DEADLINE_EXCEEDED) {
+                  // It may be too large to cross its link in that time.
+                  trySeconds = Math.min(2 * trySeconds, 300);
+                }
                 CompletableFuture.delayedExecutor(pauseMs, MILLISECONDS)
                     .execute(() -> send(Math.min(2 * pauseMs, 2000)));
               }

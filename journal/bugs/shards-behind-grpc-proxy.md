@@ -1,4 +1,4 @@
-# Behind `etcd grpc-proxy`, `blindlog-shard` was lost (TB2)
+# Behind `etcd grpc-proxy`, `blindlog-shard` was lost (TB2, TP5)
 
 **Who found it.** An independent check of the clients.
 
@@ -16,5 +16,5 @@ Reading a watch's shard from there would be worse: the proxy merges watchers by 
 
 **Tests.** `TestACompactBehindTheProxyCostsNoOtherShardItsHistory`, `TestAWatchOfOneShardBehindTheProxyIsAnswered` and `TestAKeeperWithoutASeatKnowsTheProxy`.
 
-**Cost.** The proxy drops the reason for a cancellation. A Go program that shares the proxy's certificate is answered in the same ways. On a new connection, its Compact without a shard waits 250 ms, and the refusal of a watch with the proxy's options 2 s.
+**Cost.** The proxy drops the reason for a cancellation. A Go program that shares the proxy's certificate is answered in the same ways. On a new connection, its Compact without a shard waits 250 ms, and the cancellation of a watch with the proxy's options 2 s.
 Until `upgrade`, only the keeper that has the proxy's own watch knows it.

@@ -72,6 +72,35 @@ func TestALaterWatchBehindTheProxyGetsEventsAfterAHugeRevision(t *testing.T) {
 	}
 }
 
+// TP7: and so it would to one that was cancelled as compacted.
+func TestALaterWatchBehindTheProxyGetsEventsAfterACompactedOne(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	client := connect(t, c, c.Keepers()[0])
+	proxied := throughGRPCProxy(t, c, client.Endpoints()[0])
+	for range 4 {
+		_, err := client.Put(patiently(t), "k", "old")
+		must(t, err)
+	}
+	_, err := proxied.Compact(patiently(t), 5)
+	must(t, err)
+	// Like Node's, this client keeps its watch open once that is cancelled.
+	call, err := pb.NewWatchClient(proxied.ActiveConnection()).Watch(t.Context())
+	must(t, err)
+	must(t, call.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{
+		CreateRequest: &pb.WatchCreateRequest{Key: []byte("k"), StartRevision: 2}}}))
+	for told := (&pb.WatchResponse{}); told.GetCompactRevision() == 0; must(t, err) {
+		told, err = call.Recv()
+	}
+	later := proxied.Watch(patiently(t), "k", clientv3.WithRev(6), clientv3.WithCreatedNotify())
+	<-later
+	_, err = client.Put(patiently(t), "k", "new")
+	must(t, err)
+	if told := <-later; len(told.Events) == 0 {
+		t.Fatal("the later watch is told nothing:", told.Err())
+	}
+}
+
 // K113: jetcd and Node's etcd3 resume by the header of `created`, behind any proxy too.
 func TestCreatedIsBelowTheBacklogOfAWatchThatMayHaveComeThroughAProxy(t *testing.T) {
 	t.Parallel()

@@ -662,7 +662,7 @@ impl Call {
 
     /// Tells that a watch has ended or was refused. An error ends the call, in its place or after it.
     async fn tell_last(&self, shard: ShardId, last: WatchResponse) -> Result<(), Status> {
-        if proxy::drops(&last)
+        if proxy::needs_another_form(&last)
             && self.may_be_proxy.load(Relaxed)
             && self.connection.has_key_of_proxy(TELLING_INTERVAL).await
         {

@@ -100,11 +100,12 @@ pub fn may_have_sent(watch: &WatchCreateRequest) -> bool {
     watch.prev_kv && watch.progress_notify && watch.filters.is_empty() && !watch.fragment
 }
 
-/// Whether a refusal or a cancellation needs another form. Those that etcd would make too do not.
-pub fn drops(last: &WatchResponse) -> bool {
-    !last.cancel_reason.is_empty()
+/// Only a cancellation that was asked for suits it as it is.
+pub fn needs_another_form(last: &WatchResponse) -> bool {
+    !last.cancel_reason.is_empty() || last.compact_revision != 0
 }
 
+/// What to send for a refusal or a cancellation.
 pub fn in_place_of(last: WatchResponse) -> Vec<WatchResponse> {
     // Far above the ids of watches that were made.
     let watch_id = if last.created { rand::random_range(1 << 52..1 << 62) } else { last.watch_id };

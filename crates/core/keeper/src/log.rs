@@ -283,10 +283,18 @@ impl Log {
         self.maintain(now, out);
     }
 
+    /// See [`StateMachine::is_loading`].
+    pub fn is_loading(&self, machine: &Arc<dyn StateMachine>) -> bool {
+        machine.is_loading() && self.reader.has_all_rows()
+    }
+
     fn apply(&mut self, machine: &Arc<dyn StateMachine>, now: Duration, out: &mut Outbox) {
-        if self.applied == self.committed.end() {
+        let has_backlog = self.applied < self.committed.end();
+        if !has_backlog {
             self.applied_at = now;
-        } else if self.reader.usage().unwritten_bytes < UNWRITTEN_BYTES_MAX
+        }
+        if (has_backlog || self.is_loading(machine))
+            && self.reader.usage().unwritten_bytes < UNWRITTEN_BYTES_MAX
             && let Some(mut applier) = self.applier.take()
         {
             let (reader, backlog) =

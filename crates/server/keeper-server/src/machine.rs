@@ -207,6 +207,10 @@ impl<M: StateMachine> StateMachine for Configured<M> {
         self.0.follow(committed)
     }
 
+    fn is_loading(&self) -> bool {
+        self.0.is_loading()
+    }
+
     fn history_bytes(&self, transaction: &Transaction) -> Result<u64> {
         self.0.history_bytes(transaction)
     }

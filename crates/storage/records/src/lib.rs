@@ -365,7 +365,7 @@ impl StateMachine for Records {
 
     fn housekeep(&self, tx: &mut Transaction) -> Result<(), store::Error> {
         self.delete_in_background(tx).map_err(Failure::into_fault)?;
-        self.ids.housekeep(tx)?;
+        self.ids.housekeep(tx, &*self.is_upgraded)?;
         self.trail.housekeep(tx)?;
         let retention = (self.retention)().at(tx, self.is_upgraded())?;
         *self.history_age.lock() = retention.age;
@@ -388,6 +388,10 @@ impl StateMachine for Records {
     fn follow(&self, committed: &store::Snapshot) -> Result<(), store::Error> {
         self.upcoming.follow(committed)?;
         self.ids.follow(committed)
+    }
+
+    fn is_loading(&self) -> bool {
+        self.ids.is_loading()
     }
 
     fn history_bytes(&self, tx: &Transaction) -> Result<u64, store::Error> {

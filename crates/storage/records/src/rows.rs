@@ -8,7 +8,7 @@
 //! | `e`, and more | [erasures](crate::erasure) | |
 //! | `d`, and more | [large deletes](crate::deletion) | |
 //! | `h`         | the most bytes that present records have taken, for the [sweep](crate::sweep) | |
-//! | `i`, and more | [request ids](crate::ids) | |
+//! | `i`, `j`, and more | [request ids](crate::ids) | |
 //! | `J`         | [the revisions that `recover` left out](crate::salvage) | |
 //! | `k` + key   | [`Latest`]   |           |
 //! | `l`         | the state of [a load](crate::load) | |

@@ -162,6 +162,12 @@ pub trait StateMachine: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Whether commands would wait if this keeper led now. While it says so, [`Self::follow`] is called
+    /// even if no row changes. It must not wait.
+    fn is_loading(&self) -> bool {
+        false
+    }
+
     /// How many of the live bytes are only history, which earns the log no room.
     fn history_bytes(&self, _tx: &Transaction) -> Result<u64> {
         Ok(0)

@@ -19,6 +19,7 @@ impl Keeper {
             Some(term) if term.lead().serving => State::Leader,
             None if self.progress.is_keeping_up()
                 && is_whole
+                && !self.log.is_loading(&self.settings.machine)
                 && self.missing_site_key().is_none() =>
             {
                 State::Standby

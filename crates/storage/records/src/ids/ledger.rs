@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use store::{Error, Footprint, Row, Transaction};
 
 use super::id::Digest;
+use super::minutes;
 use super::times::{Forgotten, Span};
 use crate::rows::inconsistent;
 
@@ -113,6 +114,7 @@ impl Ledger {
         tx: &mut Transaction,
         served_ms: u64,
         passed_ms: u64,
+        is_upgraded: &dyn Fn() -> bool,
     ) -> Result<bool, Error> {
         if self.first == self.end {
             return Ok(false);
@@ -131,7 +133,10 @@ impl Ledger {
                 let dates = Dates { served_ms: self.dates.served_ms, ..dates };
                 self.append(tx, &join(&dates, page, None));
             }
-            Some(made) => self.forgotten.add(made),
+            Some(made) => {
+                minutes::note(tx, made, &self.forgotten, is_upgraded)?;
+                self.forgotten.add(made);
+            }
             None => {}
         }
         self.first += 1;

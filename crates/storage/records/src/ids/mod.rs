@@ -13,10 +13,12 @@ mod answer;
 mod hints;
 mod id;
 mod ledger;
+mod minutes;
 mod times;
 
 use std::collections::HashMap;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
@@ -74,6 +76,7 @@ pub(crate) struct Ids {
     /// Gives the time since 1970 by all keepers, from that by the leader's clock.
     pub clock: Box<dyn Fn(Duration) -> Duration + Send + Sync>,
     memory: Mutex<Memory>,
+    is_loading: AtomicBool,
 }
 
 struct Memory {
@@ -105,7 +108,13 @@ enum Ration {
 impl Ids {
     pub fn new(limits: IdLimits) -> Self {
         let memory = Memory { hints: Hints::new(), followed: 0, leading: None };
-        Self { limits, clock: Box::new(|own| own), memory: Mutex::new(memory) }
+        let is_loading = AtomicBool::new(true);
+        Self { limits, clock: Box::new(|own| own), memory: Mutex::new(memory), is_loading }
+    }
+
+    /// Whether [`Self::follow`] has more left than a new leader takes in without a wait.
+    pub fn is_loading(&self) -> bool {
+        self.is_loading.load(Relaxed)
     }
 
     /// Gives `command` to `execute`, unless that has been done before.
@@ -134,7 +143,7 @@ impl Ids {
         }
         let now_ms = self.now_ms(tx);
         if let Some(made_ms) = id.made_at_ms {
-            if ledger.forgotten.contains(made_ms) {
+            if ledger.forgotten.contains(made_ms) && minutes::contain(tx, made_ms)? {
                 return Ok(reject(Rejection::IdTooOld));
             }
             if made_ms > known_ms(&ledger, now_ms) + AHEAD_MAX_MS {
@@ -159,7 +168,11 @@ impl Ids {
     }
 
     /// Closes the open page, so that no later batch repeats it, and forgets the pages that are due.
-    pub fn housekeep(&self, tx: &mut Transaction) -> Result<(), Error> {
+    pub fn housekeep(
+        &self,
+        tx: &mut Transaction,
+        is_upgraded: &dyn Fn() -> bool,
+    ) -> Result<(), Error> {
         let (Some(tenure), Some(row)) = (tx.tenure(), tx.get_uncharged(LEDGER)?) else {
             return Ok(());
         };
@@ -176,7 +189,7 @@ impl Ids {
             let is_sparing = !tx.low_on_space() && ledger.has_timeless(tx)?;
             for _ in 0..PAGES_FORGOTTEN_AT_ONCE {
                 let has_room = is_sparing && ledger.bytes < self.limits.spare_bytes;
-                if has_room || !ledger.forget_first(tx, due_ms, passed_ms)? {
+                if has_room || !ledger.forget_first(tx, due_ms, passed_ms, is_upgraded)? {
                     break;
                 }
             }
@@ -189,8 +202,7 @@ impl Ids {
 
     /// Takes in some more of the committed pages.
     pub fn follow(&self, committed: &Snapshot) -> Result<(), Error> {
-        let Some(row) = committed.get(LEDGER)? else { return Ok(()) };
-        let (ledger, _) = Ledger::decode(Some(&row))?;
+        let (ledger, _) = Ledger::decode(committed.get(LEDGER)?.as_ref())?;
         let from = {
             let mut memory = self.memory.lock();
             memory.hints.forget_before(ledger.first, ledger.first == ledger.end);
@@ -200,6 +212,7 @@ impl Ids {
         self.add_hints(from..to, committed, |key| committed.get(key))?;
         let followed = &mut self.memory.lock().followed;
         *followed = to.max(*followed);
+        self.is_loading.store(ledger.end > *followed + PAGES_AT_ONCE, Relaxed);
         Ok(())
     }
 

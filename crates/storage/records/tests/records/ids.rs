@@ -10,7 +10,7 @@ use etcd_proto::*;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use records::{IdLimits, Records, Rejection, Request, RequestId, ResponseLimit};
-use store::{ClientId, View};
+use store::{ClientId, StateMachine, View};
 
 use crate::rig::*;
 
@@ -526,6 +526,8 @@ fn a_leader_whose_clock_is_years_behind_takes_new_ids() {
 #[test]
 fn stray_ids_of_long_ago_do_not_close_the_gap_that_clocks_have_jumped_over() {
     let mut rig = Rig::new(FOREVER);
+    // Until the upgrade, the ledger's spans decide alone.
+    rig.lead_with(Records::new(FOREVER).with_upgrade(|| false));
     let (truth, year) = (rig.now + 40 * 365 * 24 * HOUR, 365 * 24 * HOUR);
     rig.now = truth;
     rig.execute([30, 20, 10, 0].map(|it| put_made_at(truth - it * year)).into());
@@ -541,31 +543,50 @@ fn stray_ids_of_long_ago_do_not_close_the_gap_that_clocks_have_jumped_over() {
     }
 }
 
-/// What is open of K142.
+/// K142
 #[test]
-#[should_panic(expected = "a right clock's id was refused: Err(IdTooOld)")]
 fn clocks_that_all_jump_ahead_again_and_again_shut_nobody_out_once_they_are_right() {
     let mut rig = Rig::new(FOREVER);
     let truth = rig.now;
-    for days in [0, 1, 10, 100, 1000] {
-        rig.now = truth + days * 24 * HOUR;
-        rig.send(put_made_at(rig.now)).unwrap();
+    let jumps = [0, 1, 10, 100, 1000].map(|days| truth + days * 24 * HOUR);
+    for now in jumps {
+        rig.now = now;
+        rig.send(put_made_at(now)).unwrap();
         rig.serve_for(12 * MINUTE);
     }
     rig.now = truth + HOUR;
     let outcome = rig.send(put_made_at(rig.now));
     assert!(outcome.is_ok(), "a right clock's id was refused: {outcome:?}");
+    jumps.iter().for_each(|&it| assert_eq!(rig.send(put_made_at(it)), Err(Rejection::IdTooOld)));
 }
 
-/// K143. Nothing keeps such a keeper from the lead.
 #[test]
-#[should_panic(expected = "a write with an id waits")]
-fn a_leader_that_has_just_started_keeps_no_write_with_an_id_waiting() {
+fn an_id_that_was_forgotten_around_the_upgrade_stays_refused() {
+    let (mut rig, mut made_at) = (Rig::new(FOREVER), Vec::new());
+    // The third leader has not yet heard of the upgrade.
+    for (is_upgraded, has_minutes) in [(false, false), (true, true), (false, true)] {
+        rig.lead_with(Records::new(FOREVER).with_upgrade(move || is_upgraded));
+        // One page has both, and the minutes between.
+        made_at.extend([rig.now - 3 * MINUTE, rig.now]);
+        rig.execute(made_at[made_at.len() - 2..].iter().copied().map(put_made_at).collect());
+        rig.serve_for(12 * MINUTE);
+        assert_eq!(rig.reader.snapshot().get(b"j").unwrap().is_some(), has_minutes);
+    }
+    made_at.iter().for_each(|&it| assert_eq!(rig.send(put_made_at(it)), Err(Rejection::IdTooOld)));
+    rig.rows();
+}
+
+/// K143
+#[test]
+fn a_keeper_says_that_it_is_loading_until_no_write_with_an_id_would_wait() {
     let (mut rig, request) = (Rig::new(FOREVER), put("a", "1"));
-    for thousand in 0..20 {
+    for thousand in 0..40 {
         rig.execute((0..1000).map(|id| with_id(thousand * 1000 + id, &request)).collect());
         rig.commit();
     }
-    rig.begin_term(FOREVER);
-    assert!(rig.execute(vec![with_id(20_000, &request)]).len() == 1, "a write with an id waits");
+    let machine = Records::new(FOREVER);
+    let follow = |_: &u32| machine.is_loading() && machine.follow(&rig.reader.snapshot()).is_ok();
+    assert_eq!((0..100).take_while(follow).count(), 2);
+    rig.lead_with(machine);
+    assert!(rig.execute(vec![with_id(40_000, &request)]).len() == 1, "a write with an id waits");
 }

@@ -580,6 +580,7 @@ impl Keeper {
     }
 
     fn announce(&mut self, now: Duration) {
+        self.peers.note_service(self.term.as_ref().and_then(Term::settled_at));
         let leader = self.peers.leader(now);
         let lacks_values = !self.log.reader().is_whole();
         let flow = self.writes.flow();

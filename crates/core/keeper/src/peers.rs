@@ -37,11 +37,12 @@ impl Peers {
     pub fn hear(&mut self, from: KeeperId, heartbeat: Heartbeat, now: Duration) {
         // What is heard just after a pause may have been sent long before.
         if heartbeat.lead.is_some_and(|lead| lead.serving)
+            && from != self.id
             && !heartbeat.lacks_votes
             && (self.serving.observe(true, self.max_age, now) > self.max_age
                 || self.served_at.is_none())
         {
-            self.served_at = Some(now);
+            self.note_service(heartbeat.unserved_for.and_then(|time| now.checked_sub(time)));
         }
         if heartbeat.overloaded || heartbeat.queued_writes > 0 && self.is_burdened(from, now) {
             self.burdened_until[usize::from(from.0)] = now + self.burden_time;
@@ -54,7 +55,12 @@ impl Peers {
         now < self.burdened_until[usize::from(id.0)]
     }
 
-    /// How long ago a leader last said that it serves, and has the votes for it.
+    pub fn note_service(&mut self, at: Option<Duration>) {
+        self.served_at = self.served_at.max(at);
+    }
+
+    /// How long ago a leader last began a run that has committed. One whose disks are full or hang
+    /// says that it serves, and yet saves no reading of its clock.
     pub fn unserved_for(&self, now: Duration) -> Option<Duration> {
         self.served_at.map(|at| now - at)
     }

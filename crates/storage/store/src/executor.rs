@@ -57,6 +57,8 @@ pub struct Executor {
     refused: Vec<(usize, Lack)>,
     budget: PassBudget,
     history_bytes: u64,
+    /// Whether the last run got to its housekeeping.
+    has_kept_house: bool,
     history_due_bytes: u64,
     dropped_history_bytes: u64,
 }
@@ -79,7 +81,7 @@ pub struct Work {
     /// From this executor's [`Scanner`](crate::gc::Scanner).
     pub chunk: Option<Chunk>,
     pub now: SystemTime,
-    /// See [`Transaction::since_last_run`].
+    /// Since this executor's last run. For its first, see [`Transaction::since_last_run`].
     pub since_last_run: Option<Duration>,
     /// Whether any disk that the log depends on is nearly full.
     pub low_on_space: bool,
@@ -119,6 +121,8 @@ pub struct Standing {
     pub is_squeezing: bool,
     /// Whether a pass would free a good part of what it rewrites.
     pub has_much_garbage: bool,
+    /// Whether the run got to its housekeeping, which a full disk holds up.
+    pub has_kept_house: bool,
     pub history_bytes: u64,
     /// Toward [`Work::history_due_bytes`].
     pub dropped_history_bytes: u64,
@@ -174,6 +178,7 @@ impl Executor {
             progress,
             refused: Vec::new(),
             history_bytes: 0,
+            has_kept_house: true,
             history_due_bytes: 0,
             dropped_history_bytes: 0,
         }
@@ -242,6 +247,7 @@ impl Executor {
                 && pacer.squeeze_progress().is_none(),
             is_squeezing: pacer.squeeze_progress().is_some(),
             has_much_garbage: pacer.has_much_garbage(totals),
+            has_kept_house: self.has_kept_house,
             history_bytes: self.history_bytes,
             dropped_history_bytes: self.dropped_history_bytes,
             owed_bytes: pacer.owed_bytes(),
@@ -258,7 +264,9 @@ impl Executor {
     fn try_run(&mut self, work: Work, rows: Prefetched) -> Result<Drafts> {
         assert!(work.ids.is_empty() || work.ids.len() == work.commands.len());
         let leftovers = self.tx.refresh((work.committed, rows), work.now, work.low_on_space);
-        self.tx.since_last_run = work.since_last_run;
+        let has_kept_house = std::mem::take(&mut self.has_kept_house);
+        let earlier = if has_kept_house { Some(Duration::ZERO) } else { self.tx.since_last_run };
+        self.tx.since_last_run = earlier.zip(work.since_last_run).map(|(a, b)| a.saturating_add(b));
         self.tx
             .tenure
             .get_or_insert_with(crate::Tenure::begin)
@@ -433,7 +441,9 @@ impl Executor {
                     self.wanted.add(more);
                     self.tx.discard();
                 }
-                done => self.wanted = done.map(|()| Wanted::default())?,
+                done => {
+                    (self.wanted, self.has_kept_house) = done.map(|()| (Wanted::default(), true))?
+                }
             }
             self.dropped_history_bytes += before.saturating_sub(self.watched_history_bytes()?);
             if self.tx.written_bytes() > 0 {

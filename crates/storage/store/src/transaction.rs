@@ -271,8 +271,8 @@ impl Transaction {
         self.now
     }
 
-    /// How long ago this keeper last saw a leader at work, itself included, by its monotonic clock.
-    /// `None` if it has seen none since it started.
+    /// How long ago a leader last did the housekeeping whose writes this run sees, by this keeper's
+    /// monotonic clock. `None` if it has heard of none since it started.
     pub fn since_last_run(&self) -> Option<Duration> {
         self.since_last_run
     }

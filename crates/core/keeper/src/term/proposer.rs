@@ -71,6 +71,10 @@ pub(super) struct Proposer {
     executed_at: Duration,
     /// A moment, and how long before it the last run was: of this term, or else of any leader.
     last_run: Option<(Duration, Duration)>,
+    /// A run that did the housekeeping and may not be committed yet: its end, and when it began.
+    open_run: Option<(Slot, Duration)>,
+    /// When the last such run began that is.
+    settled_at: Option<Duration>,
     last_batch_commands: u32,
     /// The last run made slots, so housekeeping may have more to do.
     was_productive: bool,
@@ -104,6 +108,8 @@ impl Proposer {
             run_commands_max: usize::MAX,
             executed_at: Duration::ZERO,
             last_run: cx.peers.unserved_for_by_any(cx.now).map(|before| (cx.now, before)),
+            open_run: None,
+            settled_at: None,
             last_batch_commands: 0,
             was_productive: false,
             window: Window::new(&cx.settings.tuning),
@@ -190,6 +196,8 @@ impl Proposer {
             self.close(leader.ballot(), cx.out);
         }
         self.queue.put_back(self.cold.parked.take_due(cx));
+        let settled = self.open_run.take_if(|(end, _)| *end <= leader.committed());
+        self.settled_at = settled.map(|(_, at)| at).or(self.settled_at);
         let mut outcomes = self.replies.take_committed(leader.committed());
         if leader.has_quorum() {
             self.had_quorum_at = cx.now;
@@ -261,6 +269,9 @@ impl Proposer {
             let end = first + batches.len() as u64;
             self.window.count_run(end, bytes, cx.log, cx.now);
             self.throttle.count_run(began_at, writes.len(), bytes, cx.is_overloaded());
+        }
+        if self.standing.has_kept_house {
+            self.open_run.get_or_insert((first + batches.len() as u64, began_at));
         }
         let mut clients = writes.into_iter().map(|queued| queued.client());
         let mut proposals = Vec::with_capacity(batches.len());
@@ -425,6 +436,14 @@ impl Proposer {
             () if admissible == 0 => Awaited::Cleaning,
             () => Awaited::Executor,
         }
+    }
+}
+
+impl super::Term {
+    /// When a recent run began that did the housekeeping, and has committed.
+    pub fn settled_at(&self) -> Option<Duration> {
+        let super::Stage::Serving { proposer, .. } = &self.stage else { return None };
+        proposer.settled_at
     }
 }
 

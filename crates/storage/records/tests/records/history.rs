@@ -128,6 +128,20 @@ fn old_dates_move_with_a_clock_that_is_set_and_not_with_an_outage() {
     }
 }
 
+/// TO7.
+#[test]
+fn old_dates_stay_while_a_full_disk_holds_up_the_housekeeping() {
+    let mut rig = Rig::new(Retention { age: 60 * MINUTE, ..FOREVER });
+    rig.write_all([put("k", "first"), put("k", "second")]);
+    let since = rig.history().since;
+    rig.since_last_run = Some(MINUTE);
+    for room_bytes in [0, u64::MAX] {
+        rig.room.bytes = room_bytes;
+        wait_minutes(&mut rig, 10);
+    }
+    assert_eq!(rig.history().since, since);
+}
+
 /// K106.
 #[test]
 fn starts_with_the_clocks_ahead_cost_no_history() {

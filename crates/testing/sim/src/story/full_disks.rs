@@ -157,6 +157,37 @@ fn garbage_that_makes_the_disks_low_costs_no_history() {
     }
 }
 
+/// TO7. No reading of the leader's clock is saved meanwhile, which is not a clock that was set.
+#[test]
+fn a_stall_on_full_disks_moves_no_date() {
+    for (small, fails_over) in
+        [(Small::Acceptors, true), (Small::Acceptors, false), (Small::Keepers, true)]
+    {
+        let history_age = Duration::from_secs(320);
+        let mut story = calm(Tuning { history_age, ..small_files(1024, RESERVE_BYTES) }, |_| {});
+        story.require_service("the first start");
+        story.world.cx.oracle.history.may_lack_space = true;
+        for _ in 0..2 {
+            story.send(Operation::Put { key: 1, bytes: 10 });
+            story.wait(1000 * MS);
+        }
+        let since = story.history().since.unwrap();
+        story.leave_room(small, 0);
+        story.wait(30_000 * MS);
+        let old = Node::Keeper(story.leader());
+        if fails_over {
+            story.world.kill(old);
+        }
+        story.leave_room(small, 1 << 20);
+        if fails_over {
+            story.world.start(old);
+        }
+        story.require_puts_to_resume(100);
+        story.wait(1000 * MS);
+        assert_eq!(story.history().since, Some(since), "{small:?}, {fails_over}");
+    }
+}
+
 /// The others have room, and the log is far below the size at which it would be cleaned.
 #[test]
 fn an_acceptor_that_garbage_makes_low_has_it_cleaned() {
@@ -542,10 +573,12 @@ impl Story {
     }
 
     fn oldest_revision(&mut self) -> i64 {
+        self.history().oldest_revision
+    }
+
+    fn history(&mut self) -> records::History {
         let leader = usize::from(self.leader().0);
-        records::History::of(&self.world.keepers[leader].snapshot().unwrap())
-            .unwrap()
-            .oldest_revision
+        records::History::of(&self.world.keepers[leader].snapshot().unwrap()).unwrap()
     }
 
     fn part_keepers_from(&mut self, id: KeeperId) {

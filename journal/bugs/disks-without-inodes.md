@@ -60,12 +60,14 @@ The limits of [a disk that something else has filled](reads-on-disks-that-others
 
 **Who found it.** An independent check of that fix.
 
-**How it showed.** On full XFS, with eight shards, each restart of an acceptor cost 252 KiB of ballast, and reads stopped at the 18th, against the 34th before. With the bytes and inodes of ext4 both taken, they stopped at a keeper's 22nd.
+**How it showed.** With the bytes and inodes of ext4 both taken, and eight shards, reads stopped at a keeper's 22nd restart. A full XFS joined at every start, though it lacked no inodes.
 
-**Cause.** A full XFS reports few inodes, since it makes them of free blocks. So every start joined, and paid for the copy from the ballast, while the originals' blocks went to whoever had filled the disk. A join that met a full disk also left its partial copy.
+**Cause.** A join paid for its copy from the ballast, while the originals' blocks went to whoever had filled the disk. One that met a full disk left its partial copy. And XFS reports few inodes when it has few blocks to make them of.
 
 **Fix.** A node saves inodes only while it has no more of them than free blocks. The blocks of a file that it deletes meanwhile go back to the ballast. A copy that fails is removed.
+In one run, the keepers then had 680 KiB of ballast left after 22 restarts.
 
 **Tests.** `a_disk_that_lacks_blocks_first_spends_none_on_saving_inodes`, `a_join_that_meets_a_full_disk_leaves_no_file`, and the ballast's own.
 
-**Wrong guess.** Giving the blocks back was not enough on XFS: reads still stopped at the 21st restart.
+**Wrong guess.** That joins were why an acceptor's restart on full XFS costs 252 KiB, so that reads stop at the 18th. The build before joining spends the same, and so does this one.
+XFS wants about that much free for any change, and whatever filled the disk then takes what the change did not use.

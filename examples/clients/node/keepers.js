@@ -37,6 +37,17 @@ retries.onRetry(({ error }) => {
   if (error instanceof GRPCDeadlineExceededError) current.getStore().eachMs *= 2;
 });
 
+function persist(call) {
+  return current.run({ id: uuid7(), end: Date.now() + PATIENCE_MS, eachMs: TRY_MS }, () => retries.execute(call));
+}
+
+// The caller's deadline is for all tries together.
+function endOfTry(options) {
+  const tries = current.getStore();
+  tries.end = Math.min(tries.end, options?.deadline ?? Infinity);
+  return Math.min(tries.end, Date.now() + tries.eachMs);
+}
+
 // The library picks keepers at random. This has it pass over one that was just found unreachable.
 function shunning() {
   let failedAt = -Infinity;
@@ -72,12 +83,9 @@ function withConnectLimit(call) {
 }
 
 function withId(call) {
-  const tries = current.getStore();
-  // The caller's deadline is for all tries together.
-  tries.end = Math.min(tries.end, call.callOptions.deadline ?? Infinity);
-  const deadline = Math.min(tries.end, Date.now() + tries.eachMs);
+  const [{ id }, deadline] = [current.getStore(), endOfTry(call.callOptions)];
   const start = (metadata, listener, next) => {
-    if (metadata.get("blindlog-request-id").length === 0) metadata.set("blindlog-request-id", tries.id);
+    if (metadata.get("blindlog-request-id").length === 0) metadata.set("blindlog-request-id", id);
     // `etcd grpc-proxy` forwards no other field.
     const ours = Object.entries(metadata.getMap()).filter(([name]) => name.startsWith("blindlog-"));
     metadata.set("token", new URLSearchParams(ours).toString());
@@ -86,10 +94,20 @@ function withId(call) {
   return intercepted(call, (options, nextCall) => new InterceptingCall(nextCall(options), { start }), { deadline });
 }
 
+class Client extends Etcd3 {
+  // A single renewal is a stream, which the library does not try again.
+  lease(...terms) {
+    const lease = super.lease(...terms);
+    const renew = lease.keepaliveOnce.bind(lease);
+    lease.keepaliveOnce = (options) => persist(() => renew({ ...options, deadline: endOfTry(options) }));
+    return lease;
+  }
+}
+
 // Reads the variables that etcdctl does.
 export function connect() {
   const file = (name) => readFileSync(process.env[`ETCDCTL_${name}`]);
-  return new Etcd3({
+  return new Client({
     hosts: process.env.ETCDCTL_ENDPOINTS.split(","),
     credentials: { rootCertificate: file("CACERT"), privateKey: file("KEY"), certChain: file("CERT") },
     grpcOptions: {
@@ -101,10 +119,7 @@ export function connect() {
       "grpc.keepalive_timeout_ms": 5_000,
     },
     faultHandling: {
-      global: {
-        execute: (call) =>
-          current.run({ id: uuid7(), end: Date.now() + PATIENCE_MS, eachMs: TRY_MS }, () => retries.execute(call)),
-      },
+      global: { execute: persist },
       // The library's circuit breakers would end the tries during a failover.
       host: shunning,
     },

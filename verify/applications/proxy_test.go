@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"os/exec"
 	"strings"
 	"syscall"
@@ -127,9 +128,44 @@ func TestAKeeperWithoutASeatKnowsTheProxy(t *testing.T) {
 	c := cluster.ForTest(t, cluster.Options{AsInit: true, Shards: 2, SpareKeeper: true})
 	member, outsider := connect(t, c, c.Keepers()[0]), connect(t, c, c.Named("keeper-spare"))
 	do(t, outsider, clientv3.OpPut(patientInShard1(t, outsider), ""))
-	<-member.Watch(bounded(t), "__lostleader", clientv3.WithRev(math.MaxInt64-2), clientv3.WithCreatedNotify())
-	asTheProxy := []clientv3.OpOption{clientv3.WithPrefix(), clientv3.WithPrevKV(), clientv3.WithProgressNotify()}
-	if told := <-outsider.Watch(bounded(t), "patient/", asTheProxy...); told.CompactRevision == 0 {
+	probeAsTheProxy(t, member)
+	expectCancellationForTheProxy(t, outsider, "patient/")
+}
+
+// TP9: the proxy tells nobody that a whole call was denied.
+func TestTheWatchesOfARevokedProxyAreCancelled(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	text, err := os.ReadFile(c.Config())
+	must(t, err)
+	must(t, os.WriteFile(c.Config(), append(text, "\n[[client]]\nname = 'proxy'\nread = ['']\n"...), 0o644))
+	command := func(words ...string) {
+		_, err := c.Command(words...)
+		must(t, err)
+	}
+	dial := func() *clientv3.Client {
+		identity, err := c.TLS("proxy")
+		must(t, err)
+		client, err := cluster.Connect(identity, "https://"+c.Keepers()[0].Client)
+		must(t, err)
+		t.Cleanup(func() { client.Close() })
+		return client
+	}
+	command("apply", "--yes")
+	command("cert", "issue", "proxy")
+	probeAsTheProxy(t, dial())
+	command("cert", "revoke", "proxy", "--yes")
+	expectCancellationForTheProxy(t, dial(), "k")
+}
+
+func probeAsTheProxy(t *testing.T, client *clientv3.Client) {
+	told := <-client.Watch(bounded(t), "__lostleader", clientv3.WithRev(math.MaxInt64-2), clientv3.WithCreatedNotify())
+	must(t, told.Err())
+}
+
+func expectCancellationForTheProxy(t *testing.T, client *clientv3.Client, prefix string) {
+	told := <-client.Watch(bounded(t), prefix, clientv3.WithPrefix(), clientv3.WithPrevKV(), clientv3.WithProgressNotify())
+	if told.CompactRevision == 0 {
 		t.Error("the proxy would not pass on", told.Err())
 	}
 }

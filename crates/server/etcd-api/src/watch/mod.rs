@@ -188,7 +188,12 @@ pub async fn serve(
     let checked = stream.gather_during(admit).await;
     match connection.audit_denial("Watch", &user, checked) {
         Ok(_) => {}
-        Err(status) if status.code() == Code::PermissionDenied => return grpc::fail(to, status),
+        Err(status) if status.code() == Code::PermissionDenied => {
+            // The proxy would tell nobody. Each of its watches is denied by itself.
+            if !(library.may_be_proxy() && api.proxies.has(caller.proof.cert.key.0)) {
+                return grpc::fail(to, status);
+            }
+        }
         Err(_) => return grpc::fail(to, unavailable(requires_leader)),
     }
     let mut requests = Requests::new(stream);

@@ -158,7 +158,8 @@ impl Keeper {
             works: !self.probe.is_hung() && !is_cramped,
             has_votes: has_quorum(false),
             takes_reads: reader.can_serve(),
-            is_current: behind <= self.settings.tuning.window_slots as u64,
+            is_current: behind <= self.settings.tuning.window_slots as u64
+                && !self.log.is_loading(&self.settings.machine),
             is_whole,
             takes_puts: !reader.usage().low_on_space && has_quorum(true),
         }

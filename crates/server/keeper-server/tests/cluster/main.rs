@@ -4,9 +4,12 @@ mod rig;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
 use config::Cluster;
+use keeper::State;
 use keeper_server::{Outdated, admin};
 use membership::Refusal;
 use paxos::{ShardId, Signer};
@@ -165,4 +168,39 @@ fn only_a_committed_administrator_changes_the_configuration_and_only_from_the_la
     rig.propose(&latest.text.replace("name = \"client\"", "name = \"other\"")).unwrap();
     let fetched = rig.runtime.block_on(admin::fetch(&rig.file, PATIENCE));
     assert!(matches!(fetched, Err(admin::Error::Rejected(_))));
+}
+
+/// K143
+#[test]
+fn a_keeper_that_is_loading_goes_on_by_itself_and_leaves_the_lead_to_others() {
+    static MAY_FINISH: AtomicBool = AtomicBool::new(false);
+    struct Loader(AtomicBool);
+    impl StateMachine for Loader {
+        fn execute(&self, key: Bytes, transaction: &mut Transaction) -> store::Result<Bytes> {
+            Set.execute(key, transaction)
+        }
+
+        fn follow(&self, _: &store::Snapshot) -> store::Result<()> {
+            std::thread::sleep(Duration::from_millis(5));
+            self.0.fetch_and(!MAY_FINISH.load(Relaxed), Relaxed);
+            Ok(())
+        }
+
+        fn is_loading(&self) -> bool {
+            self.0.load(Relaxed)
+        }
+    }
+    // Of equals, the last keeper would be the last to lead.
+    let rig = Rig::start(1, |runtime, file, name| {
+        let is_loading = name != "keeper-b1";
+        let starting = keeper_server::start(file, name, move |_| Loader(is_loading.into()));
+        runtime.block_on(starting).unwrap()
+    });
+    let state = |name| rig.node(name).host().keeper(ShardId(0)).map(|it| it.status().state);
+    rig.node("keeper-a1").add(0, "a");
+    eventually(|| state("keeper-b1") == Some(State::Leader));
+    rig.node("keeper-a1").add(0, "b");
+    assert!(!rig.node("keeper-a1").host().is_ready());
+    MAY_FINISH.store(true, Relaxed);
+    eventually(|| state("keeper-a1") == Some(State::Standby));
 }

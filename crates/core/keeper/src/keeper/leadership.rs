@@ -21,6 +21,7 @@ impl Keeper {
     /// Once a tick. A leader that has been plainly worse than a rival for a while hands over. If it
     /// does not, or its order is lost, the rival campaigns unasked.
     pub(super) fn rank(&mut self, elapsed: Duration, now: Duration) {
+        self.keep_pace(now);
         let own = self.term.is_some().then_some(self.score);
         let leader = own.or_else(|| Some(self.other_leader(now)?.0));
         let rivals = Vec::from_iter(self.candidates(now).into_iter().filter_map(|(id, rival)| {
@@ -68,6 +69,25 @@ impl Keeper {
                 ballot.into_iter().for_each(|ballot| self.election.saw(ballot));
                 return self.campaign(now);
             }
+        }
+    }
+
+    /// A thread that has just stood still knows only old scores, so it sees no rival to rank.
+    fn keep_pace(&mut self, now: Duration) {
+        let (limits, own) = (&self.limits, &self.score);
+        let heard = self.peers.heard_within(limits.silence, now).map(|(it, _)| it.score);
+        let serves = self.term.as_ref().is_some_and(|it| it.lead().serving);
+        self.scorer.pace.observe(heard, serves);
+        let heir = self.settings.keeper_ids().find_map(|id| {
+            let rival = self.peers.last_heartbeat(id)?.0.score;
+            let is_no_worse = rival.is_candidate
+                && !rival.is_impaired
+                && rival.ability >= own.ability
+                && lack_of(&rival, own, limits).is_none();
+            (is_no_worse && self.scorer.pace.yields_to(&rival)).then_some((id, rival))
+        });
+        if let Some(heir) = heir {
+            self.give_way(heir, Lack::Ability("it seldom gets to run"), now);
         }
     }
 

@@ -12,6 +12,7 @@ mod gauge;
 mod jobs;
 mod limits;
 mod order;
+mod pace;
 mod probe;
 mod relay;
 mod scorer;

@@ -11,7 +11,7 @@ use super::limits::Limits;
 use crate::status::Trouble;
 
 /// One probe is far slower than another if it takes so many times as long.
-const SLOWER_RATIO: u32 = 3;
+pub(super) const SLOWER_RATIO: u32 = 3;
 /// Each handover for want of values divides their number by this, so there are few.
 const MISSING_RATIO: u64 = 4;
 /// A standby that falls behind for a moment is fed headers alone. A leader rebuilds this many values

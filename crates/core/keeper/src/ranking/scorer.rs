@@ -8,6 +8,7 @@ use paxos::{Ability, Score};
 
 use super::limits::Limits;
 use super::order::{Resource, is_far_slower, is_nearly_whole};
+use super::pace::Pace;
 use super::probe::Probe;
 use super::trial::Trial;
 use crate::log::Log;
@@ -29,6 +30,7 @@ const BYTES_PER_SECOND_MAX: f64 = 6.0 * BUSY_BYTES_PER_SECOND;
 
 #[derive(Default)]
 pub(crate) struct Scorer {
+    pub pace: Pace,
     /// By [`Resource`].
     trials: [Trial; 2],
     carried: [Load; 2],
@@ -172,7 +174,8 @@ impl Scorer {
         let trouble = (own.disk.time > limits.grace)
             .then_some(Trouble::SlowDisk)
             .or(has_less_space.then_some(Trouble::LowOnSpace))
-            .or(Resource::BOTH.into_iter().find(is_slower).map(Resource::trouble));
+            .or(Resource::BOTH.into_iter().find(is_slower).map(Resource::trouble))
+            .or(self.pace.is_outrun().then_some(Trouble::Overload));
         self.worse_for = (self.worse_for + scene.elapsed) * trouble.is_some().into();
         self.impairment.take_if(|(_, at)| now - *at > limits.memory);
         if self.worse_for > limits.silence {

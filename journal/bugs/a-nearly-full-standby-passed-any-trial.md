@@ -10,4 +10,4 @@
 
 **Test.** `a_store_that_is_near_its_quota_writes_all_of_a_probe`.
 
-**What is left.** The lead also moved as [a `redeal` of millions of records](../passes-over-headers.md#what-holds-it) began, on builds that did not ship. That was not run again, and has no known cause or test.
+The lead also moved as a `redeal` began. That had [another cause](a-merge-that-looked-like-a-hung-disk.md).

@@ -358,7 +358,7 @@ impl Log {
             maintainer.tick(now - std::mem::replace(&mut self.ticked_at, now));
         }
         if let Some(mut maintainer) = self.maintainer.take_if(|it| it.has_work()) {
-            out.run(Lane::Maintainer, move || {
+            out.run_long(Lane::Maintainer, maintainer.progress(), move || {
                 maintainer.work()?;
                 Ok(Finished::Log(LogResult::Maintained(maintainer)))
             });

@@ -88,6 +88,18 @@ impl Outbox {
         self.push(Output::Run(Job::new(lane, work)));
     }
 
+    /// For a job that is judged by its `progress`, and not by its age.
+    pub fn run_long(
+        &mut self,
+        lane: Lane,
+        progress: store::Progress,
+        work: impl FnOnce() -> Result<Finished, store::Error> + Send + 'static,
+    ) {
+        let mut job = Job::new(lane, work);
+        job.progress = Some(progress);
+        self.push(Output::Run(job));
+    }
+
     /// Whether `at` has come. If not, the keeper will be polled again when it does.
     pub fn is_due(&mut self, at: Duration, now: Duration) -> bool {
         if at > now {

@@ -19,11 +19,13 @@ use crate::commit_file::CommitFile;
 use crate::flusher::{SharedWriters, Writers};
 use crate::gc::Collector;
 use crate::index::{Index, Mark, Memtable};
+use crate::memtable::STEP_ROWS;
 use crate::reader::Shared;
 use crate::scrubber::Scrubber;
 use crate::snapshot::State;
 use crate::{
-    Compaction, Derived, EXPIRY_INTERVAL, Error, Reader, Result, Snapshot, trim_point, value_files,
+    Compaction, Derived, EXPIRY_INTERVAL, Error, Progress, Reader, Result, Snapshot, trim_point,
+    value_files,
 };
 
 /// Opening the store reads again the values that were written since their mark was last moved.
@@ -56,6 +58,7 @@ pub struct Maintainer {
     rested: Duration,
     scrubber: Scrubber,
     ticked: bool,
+    progress: Progress,
 }
 
 impl Maintainer {
@@ -82,6 +85,7 @@ impl Maintainer {
             rested: Duration::ZERO,
             scrubber: Scrubber::new(disk.clone(), shared.state().mark.chain.end()),
             ticked: true,
+            progress: Progress::in_steps_of(STEP_ROWS),
             shared,
             writers,
             reclaimer,
@@ -125,6 +129,11 @@ impl Maintainer {
             || state.mark.chain.start() > self.recorded_trim && end > self.searched
             || self.unsynced_mark.is_some() && end >= self.saving_to
             || !self.index.latest().is_ok_and(|latest| Arc::ptr_eq(&latest, &state.checkpoint))
+    }
+
+    /// It moves while [`Maintainer::work`] computes for long, so that this is not taken for a hung disk.
+    pub fn progress(&self) -> Progress {
+        self.progress.clone()
     }
 
     pub fn work(&mut self) -> Result<()> {
@@ -253,7 +262,9 @@ impl Maintainer {
     }
 
     fn merge_recent(&self) -> Result<()> {
-        let Some(merged) = self.shared.state().recent.merge_large() else { return Ok(()) };
+        let Some(merged) = self.shared.state().recent.merge_large(&self.progress) else {
+            return Ok(());
+        };
         let adopt = |state: &mut State| {
             state.recent.adopt(merged);
             Ok(())

@@ -12,17 +12,20 @@ use hashbrown::HashTable;
 use itertools::Itertools;
 use paxos::Slot;
 
-use crate::Row;
 use crate::batch::Write;
 use crate::merge::{KeyRange, Layer};
 use crate::row::Place;
 use crate::write_set::Hashed;
+use crate::{Progress, Row};
 
 /// A run is merged with the newer ones once they are this many times its size.
 const MERGE_RATIO: usize = 3;
 
 /// Some 1,500 rows. Merging a few runs below this size takes well under a millisecond.
 const LARGE_RUN_BYTES: usize = 64 << 10;
+
+/// A large merge reports a step for so many rows, which take about a millisecond.
+pub(crate) const STEP_ROWS: usize = 4096;
 
 #[derive(Clone, Default)]
 pub struct Memtable {
@@ -96,7 +99,7 @@ impl Memtable {
 
     /// Keeps the top of the stack short, if it is called after each `add`.
     pub(crate) fn merge_small(&mut self) {
-        if let Some(merged) = self.merge(self.small_from()..self.runs.len()) {
+        if let Some(merged) = self.merge(self.small_from()..self.runs.len(), || ()) {
             self.adopt(merged);
         }
     }
@@ -106,8 +109,8 @@ impl Memtable {
     }
 
     /// The result fits this stack still after any number of `add` and `merge_small`.
-    pub(crate) fn merge_large(&self) -> Option<Merged> {
-        self.merge(0..self.small_from())
+    pub(crate) fn merge_large(&self, progress: &Progress) -> Option<Merged> {
+        self.merge(0..self.small_from(), || progress.step())
     }
 
     pub(crate) fn adopt(&mut self, Merged { positions, run }: Merged) {
@@ -133,7 +136,7 @@ impl Memtable {
         Some(from?..among.end)
     }
 
-    fn merge(&self, among: Range<usize>) -> Option<Merged> {
+    fn merge(&self, among: Range<usize>, step: impl Fn()) -> Option<Merged> {
         let positions = self.due(among)?;
         let parts = &self.runs[positions.clone()];
         let mut run = Run::with_room(
@@ -141,7 +144,10 @@ impl Memtable {
             parts.iter().map(|part| part.sorted.len()).sum(),
             parts.iter().map(|part| part.bytes.len()).sum(),
         );
-        for (key, row) in merged(parts, (&[], None)) {
+        for (count, (key, row)) in merged(parts, (&[], None)).enumerate() {
+            if count % STEP_ROWS == 0 {
+                step();
+            }
             run.push(key, |bytes| bytes.extend_from_slice(row));
         }
         Some(Merged { positions, run })
@@ -244,6 +250,20 @@ mod tests {
     use super::*;
     use crate::batch::Put;
 
+    /// K154.
+    #[test]
+    fn a_large_merge_reports_its_progress() {
+        let mut memtable = Memtable::default();
+        for slot in 0..4 {
+            let keys = Vec::from_iter((0..4 * STEP_ROWS).map(|it| (it * 4 + slot).to_be_bytes()));
+            let writes = Vec::from_iter(keys.iter().map(|key| Write { key, put: None }));
+            memtable.add(Slot(slot as u64), &writes);
+        }
+        let progress = Progress::in_steps_of(STEP_ROWS);
+        memtable.merge_large(&progress).unwrap();
+        assert_eq!(progress.steps(), 16);
+    }
+
     #[test]
     fn merges_keep_the_last_write_and_the_stack_short() {
         let (mut memtable, mut model) = (Memtable::default(), BTreeMap::new());
@@ -262,7 +282,7 @@ mod tests {
             memtable.merge_small();
             if slot.0 % 20 == 0 {
                 adopted += late.map(|merged| memtable.adopt(merged)).into_iter().count();
-                late = memtable.merge_large();
+                late = memtable.merge_large(&Progress::in_steps_of(STEP_ROWS));
             }
             assert!(memtable.runs.len() < 30);
         }

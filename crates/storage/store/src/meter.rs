@@ -169,6 +169,11 @@ impl Progress {
         self.0.steps.load(Relaxed)
     }
 
+    /// For work that has no [`Meter`].
+    pub(crate) fn step(&self) {
+        self.0.steps.fetch_add(1, Relaxed);
+    }
+
     /// The work ends within a step.
     pub fn cancel(&self) {
         self.0.is_cancelled.store(true, Relaxed);

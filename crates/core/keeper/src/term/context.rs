@@ -7,10 +7,10 @@ use rand::rngs::StdRng;
 use store::Progress;
 
 use crate::copies::Copies;
-use crate::job::{Finished, Job, Lane, TermResult};
+use crate::job::{Finished, Lane, TermResult};
 use crate::liars::Liars;
 use crate::log::Log;
-use crate::outbox::{Outbox, Output};
+use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::ranking::Probe;
 use crate::repair::CatchUpRate;
@@ -47,7 +47,6 @@ impl Context<'_> {
         self.out.run(lane, move || Ok(Finished::Term(ballot, job()?)));
     }
 
-    /// For a job that is judged by its `progress`, and not by its age.
     pub(super) fn run_long(
         &mut self,
         lane: Lane,
@@ -55,8 +54,6 @@ impl Context<'_> {
         progress: Progress,
         job: impl FnOnce() -> Result<TermResult, store::Error> + Send + 'static,
     ) {
-        let mut job = Job::new(lane, move || Ok(Finished::Term(ballot, job()?)));
-        job.progress = Some(progress);
-        self.out.push(Output::Run(job));
+        self.out.run_long(lane, progress, move || Ok(Finished::Term(ballot, job()?)));
     }
 }

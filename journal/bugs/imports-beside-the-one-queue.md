@@ -15,5 +15,5 @@
 ## What is still open
 
 A small write now [passes an import in every queue](a-small-write-behind-an-heirs-backlog.md). But it commits behind the leader's window, which aims at 50 ms over the quickest commit.
-[Shorter aims](../past-saturation.md#what-was-tried) took a wait for a core for a queue, and cost a quarter of the rate or more. The log has one order, so nothing can pass what the window holds.
+For credit, [an aim of 20 ms](../past-saturation.md#what-was-tried) took a wait for a core for a queue, and got thousands of writes refused. The log has one order, so nothing can pass what the window holds.
 `an_import_delays_a_small_write_by_one_round_trip_at_most` has the old figures, and is expected to fail.

@@ -16,11 +16,28 @@
 
 An opaque id is forgotten in the end, and its write is then applied again. `an_id_without_a_time_is_not_applied_again_once_its_room_was_needed` shows it, and is expected to fail.
 
-The late try cannot be refused by itself. Bounded room has the same contents after many different histories, so some id is a retry after one of them and new after another. To refuse every retry, a shard must come to refuse new ids too.
+### Fingerprints, built and taken back
 
-| option | why not |
-|---|---|
-| Forget none, and refuse new opaque ids once the room is used | Nothing would ever free it. A program that keeps to the ten minutes could then never write again: after 90 million writes, with all 3 GiB. |
-| A Bloom filter of forgotten ids | It fills, with the same end. If it is ever emptied, the limit has only moved. |
-| A row for each, without a bound | It fills the disks instead, and a low disk costs the history. |
-| Take only UUIDv7s | It is the one way that is both safe and lasting, and would break programs that follow 0.2.0's manual. The examples all use them. |
+Each opaque id got a row of its own, named by 8 bytes of its digest, and a late try that found the row was refused. That made the test pass, but only because no such row was ever deleted.
+One run of each, side by side on a crowded machine:
+
+    cargo run --release -p records --example throughput -- DIR --keys 100000 --puts 3000000 --value-bytes 16 --request-ids
+
+| for each overwrite | without | with fingerprints |
+|---|--:|--:|
+| Bytes logged | 190 | 203 |
+| Executing, µs | 8.6 | 11.3 |
+| Flushing and the index, µs | 3.8 | 6.4 |
+
+At 40,000 writes a second, those 13 bytes are 45 GB a day that never die. A program that follows 0.2.0's manual, and only overwrites, would fill any disk.
+With a bound, the oldest must go, and the bug is back: in the same 34 MiB after 2.7 million ids, where it is one million now.
+
+### No fix is possible
+
+Suppose that a shard takes no id a second time, and refuses a fresh random one with a chance of at most ε. After *n* ids, its state must mark all *n*, and at most a part ε of all ids.
+One such state fits at most a part ε^*n* of the possible histories. So there must be (1/ε)^*n* states, which is *n* log2(1/ε) bits, whatever the structure.
+
+So any bounded room ends, and the shard must then either take an id again or refuse new ones for good. At 40,000 a second, all 3 GiB would last 6 hours with one wrong refusal in 2^32. They would last a week if half of all new writes were refused.
+The second choice stops programs that keep to the manual's ten minutes, in order to protect those that do not.
+
+A UUIDv7 escapes this, since whole ranges of them can be refused once their time has passed. The examples use no other id.

@@ -311,6 +311,21 @@ fn rot_in_a_value_that_is_not_committed_leaves_the_store_whole() {
 }
 
 #[test]
+fn an_uncommitted_entry_comes_back_only_with_its_values() {
+    let ((mut leader, _), (folder, disk, _)) = (loaded(16), in_memory(&scaled()));
+    let mut standby = folder.open().unwrap();
+    follow(&mut standby, &leader);
+    (0..100).for_each(|row| leader.execute(vec![vec![put(row, BODY)]], None));
+    let uncommitted = leader.entries().skip(leader.log.len());
+    uncommitted.for_each(|entry| standby.appender.append(entry.clone()));
+    standby.settle().unwrap();
+    disk.remove(&value_files(&*disk)[1]).unwrap();
+    let suffix = folder.open().unwrap().appender.uncommitted();
+    assert!((1..100).contains(&suffix.len()), "{} came back", suffix.len());
+    assert!(suffix.iter().all(|entry| entry.values.len() == 1));
+}
+
+#[test]
 fn values_of_a_dealing_that_lost_are_not_kept_by_starting_over() {
     let ((mut leader, _), (folder, ..)) = (loaded(16), in_memory(&scaled()));
     let mut standby = folder.open().unwrap();

@@ -63,6 +63,11 @@ impl Authority {
         Ok(Self { issuer: Issuer::new(params, key), certificate })
     }
 
+    /// `file` is where it was read.
+    pub fn check_has_not_expired(&self, file: &Path) -> Result<()> {
+        trusted::check_has_not_expired(&self.certificate, file)
+    }
+
     /// Becomes the one that issues for the cluster. Earlier ones stay trusted.
     pub fn take_over(&self, cluster: &Cluster) -> Result<()> {
         holders(cluster).try_for_each(|holder| self.rehearse(cluster, holder))?;

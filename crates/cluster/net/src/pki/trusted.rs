@@ -16,6 +16,7 @@ pub fn trust_outside_authority(cluster: &Cluster, file: &Path) -> Result<()> {
     if !summary::parse(&certificate)?.is_ca() {
         return Err(Error::file(file, "its first certificate is not a CA's"));
     }
+    check_has_not_expired(&certificate, file)?;
     let requests = requests::folder(cluster);
     folders::create(&requests, folders::ORDINARY).map_err(|error| Error::file(&requests, error))?;
     add(cluster, certificate)?;
@@ -24,6 +25,18 @@ pub fn trust_outside_authority(cluster: &Cluster, file: &Path) -> Result<()> {
         Err(error) if error.kind() != ErrorKind::NotFound => Err(Error::file(&key, error)),
         _ => Ok(()),
     }
+}
+
+/// Nodes do not look at the dates of an authority, but stock clients do.
+pub(super) fn check_has_not_expired(authority: &CertificateDer, file: &Path) -> Result<()> {
+    let end = summary::parse(authority)?.validity().not_after;
+    if end.to_datetime() < time::OffsetDateTime::now_utc() {
+        return Err(Error::file(
+            file,
+            format!("this CA expired on {end}, so clients would refuse it"),
+        ));
+    }
+    Ok(())
 }
 
 /// Otherwise the authority's key is in this folder, or has gone missing.

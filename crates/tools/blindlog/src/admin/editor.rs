@@ -44,7 +44,8 @@ pub struct Editor {
 
 impl Timeout {
     pub fn get(&self) -> Duration {
-        *self.timeout
+        // A longer one would overflow when it is added to the time.
+        (*self.timeout).min(Duration::from_secs(u32::MAX.into()))
     }
 }
 

@@ -324,6 +324,18 @@ fn a_ca_whose_certificates_nodes_would_refuse_is_not_taken() {
     }
 }
 
+#[test]
+fn a_ca_that_has_expired_is_not_taken() {
+    let site = Site::new();
+    describe(&site);
+    shell(&site, OPENSSL_CA);
+    shell(&site, "openssl x509 -in root.pem -key root.key -days 0 -out old.pem; sleep 1.1");
+    for (dir, key) in [("one", ""), ("two", "--ca-key root.key")] {
+        let init = format!("init hospital.toml --dir {dir} --ca old.pem {key}");
+        assert_refused(site.run(init.trim_end()), "this CA expired");
+    }
+}
+
 /// TO1
 #[test]
 fn openssl_believes_an_issuing_ca_and_not_its_root_until_it_is_retired() {

@@ -127,7 +127,7 @@ fn moves_that_would_shorten_the_audit_trail_are_asked_about() {
     let name = "name = \"spare\"";
     let limited = site.config().replace(name, &format!("{name}\nquota_bytes = '1GiB'"));
     fs::write(site.path("cluster.toml"), limited).unwrap();
-    site.run("apply --yes").unwrap();
+    site.run("apply --yes --timeout 500000000000years").unwrap();
     let _spares = ["spare", "far"].map(|name| site.serve(name));
     site.run("rebalance").unwrap();
     let before = site.config();

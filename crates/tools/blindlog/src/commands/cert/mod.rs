@@ -284,7 +284,11 @@ impl Lifetime {
 impl AuthoritySource {
     pub fn take_over(&self, cluster: &Cluster) -> net::Result<()> {
         match (&self.ca, &self.ca_key) {
-            (Some(certificate), Some(key)) => Authority::read(certificate, key)?.take_over(cluster),
+            (Some(certificate), Some(key)) => {
+                let authority = Authority::read(certificate, key)?;
+                authority.check_has_not_expired(certificate)?;
+                authority.take_over(cluster)
+            }
             (Some(certificate), None) => pki::trust_outside_authority(cluster, certificate),
             (None, _) => Authority::generate(cluster)?.take_over(cluster),
         }

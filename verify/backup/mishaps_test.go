@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -196,6 +197,10 @@ func TestARestoreAsksBeforeItDropsAnyOfTheAuditTrail(t *testing.T) {
 	s.Stop()
 	s = startSite(t, cluster.Options{Tuning: map[string]any{"audit_bytes": 1 << 20}})
 	v.restore(s).fails("set audit_bytes")
+	text, err := os.ReadFile(s.Config())
+	unapplied := regexp.MustCompile(`audit_bytes = .*`).ReplaceAll(text, []byte(`audit_bytes = "1GiB"`))
+	must(t, errors.Join(err, os.WriteFile(s.Config(), unapplied, 0o600)))
+	v.restore(s).fails("set audit_bytes")
 	v.restore(s, "--yes").succeeds("Dropping the part")
 }
 
@@ -339,6 +344,45 @@ func TestACompactNeitherHidesADeleteFromARestoreNorStopsIt(t *testing.T) {
 	s.compactAfterAPut()
 	sayYes()
 	restore.succeeds("Restored")
+	requireSame(t, s.records("patient/"), right, false)
+}
+
+// A large delete takes its keys' revisions after it has begun, as this one does after the restore has.
+func TestADeleteThatARestoreHasSeenDoesNotStopIt(t *testing.T) {
+	t.Parallel()
+	s, v := startSite(t, cluster.Options{}), newVault(t)
+	s.admit(0, 1)
+	right := s.records("patient/")
+	v.backUp(s).succeeds(upToDate)
+	// The kernel holds up whoever opens a file that is leased.
+	packs, _ := filepath.Glob(v.place + "/packs/*/*")
+	var leased []*os.File
+	fcntl := func(file *os.File, command, argument uintptr) uintptr {
+		result, _, errno := syscall.Syscall(syscall.SYS_FCNTL, file.Fd(), command, argument)
+		if errno != 0 {
+			t.Fatal(errno)
+		}
+		return result
+	}
+	for _, pack := range packs {
+		file, err := os.Open(pack)
+		must(t, err)
+		fcntl(file, syscall.F_SETLEASE, syscall.F_WRLCK)
+		leased = append(leased, file)
+	}
+	restore := v.restore(s, "--prefix=patient/")
+	await(t, func() error {
+		if !slices.ContainsFunc(leased, func(it *os.File) bool { return fcntl(it, syscall.F_GETLEASE, 0) != syscall.F_WRLCK }) {
+			return errors.New("the restore has opened no pack")
+		}
+		return nil
+	})
+	s.do(clientv3.OpDelete("patient/", clientv3.WithPrefix()))
+	for _, file := range leased {
+		fcntl(file, syscall.F_SETLEASE, syscall.F_UNLCK)
+		must(t, file.Close())
+	}
+	restore.succeeds("10 brought back")
 	requireSame(t, s.records("patient/"), right, false)
 }
 

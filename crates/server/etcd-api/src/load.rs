@@ -1,7 +1,7 @@
 //! An administrator's steps in filling an empty cluster. `records/load.rs` has the rules.
 
 use etcd_proto::load_request::Step;
-use etcd_proto::{LoadRequest, LoadResponse, LoadRows, RangeRequest};
+use etcd_proto::{BackupNote, LoadRequest, LoadResponse, LoadRows, RangeRequest};
 use prost::Message;
 use records::{Chunk, Rejection};
 use tonic::Status;
@@ -21,6 +21,14 @@ impl Administration<'_> {
                 Err(errors::rejected(Rejection::SpansShards))
             }
             Some(Step::Read(range)) => self.read_loaded(range.clone()).await,
+            // A log that takes no command must not stop a backup.
+            &Some(Step::Backup(BackupNote { through_ms: 0, count: 0, backup_id, .. })) => {
+                self.read(move |view| {
+                    let backup = Some(records::backup_note(view, Some(backup_id))?);
+                    Ok(LoadResponse { backup, ..Default::default() }.encode_to_vec())
+                })
+                .await
+            }
             Some(Step::Backup(note)) => {
                 self.execute(witness, |to| records::note_backup(note, to)).await
             }

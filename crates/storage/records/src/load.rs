@@ -328,6 +328,11 @@ fn check(kv: &KeyValue) -> Result<(), Rejection> {
     }
 }
 
+/// Up to which a load has filled the store, or 1.
+pub(crate) fn loaded_revision(view: &impl View) -> Result<i64, store::Error> {
+    Ok(decode(view.get(&[LOAD])?)?.revision.max(1))
+}
+
 fn decode(row: Option<Row>) -> Result<LoadState, store::Error> {
     LoadState::decode(row.as_ref().map_or(&[][..], Row::head)).map_err(|_| inconsistent())
 }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use store::{Footprint, Result, Row, Transaction, View};
 
 use crate::ledger::{decode, malformed, row_key};
-use crate::{Ledger, Page, Recorder, Statement, encode};
+use crate::{Ledger, Page, Recorder, Sheet, Statement, encode};
 
 /// Opens the command, and the keys of all rows.
 pub const FOLD: u8 = b'w';
@@ -82,6 +82,22 @@ impl Queue {
 
     /// The command that turns the first rows into pages. `new_id` gives each page's.
     pub fn fold_command(self, view: &impl View, new_id: impl Fn() -> u128) -> Result<Vec<u8>> {
+        let (end, keepers) = self.first_sheets(view)?;
+        let mut pages = Vec::new();
+        for (keeper, sheets) in keepers {
+            for sheets in Page::lay_out(sheets, true) {
+                Page::command(&keeper, new_id(), &sheets, pages.push_mut(Vec::new()));
+            }
+        }
+        let pages = pages.iter().map(Vec::as_slice).collect();
+        Ok(encode(&(FOLD, Fold { rows: self.first..end, pages })))
+    }
+
+    /// Where the first rows end, and each keeper's events in them.
+    pub(crate) fn first_sheets(
+        self,
+        view: &impl View,
+    ) -> Result<(u64, BTreeMap<String, Vec<Sheet>>)> {
         let (mut keepers, mut end, mut bytes) = (BTreeMap::<_, Recorder>::new(), self.first, 0);
         let rows = view.scan(&row_key(FOLD, self.first), Some(&row_key(FOLD, self.end)));
         for found in rows.take(FOLDED_ROWS) {
@@ -98,14 +114,7 @@ impl Queue {
                 break;
             }
         }
-        let mut pages = Vec::new();
-        for (keeper, recorder) in keepers {
-            for sheets in Page::lay_out(recorder.take(0), true) {
-                Page::command(&keeper, new_id(), &sheets, pages.push_mut(Vec::new()));
-            }
-        }
-        let pages = pages.iter().map(Vec::as_slice).collect();
-        Ok(encode(&(FOLD, Fold { rows: self.first..end, pages })))
+        Ok((end, keepers.into_iter().map(|(keeper, it)| (keeper, it.take(0))).collect()))
     }
 
     /// It changes nothing if another keeper has been quicker. Returns false if it is malformed.

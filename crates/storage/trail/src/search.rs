@@ -14,9 +14,9 @@ use crate::ledger::{
     APPEND, EXTENT, Extent, FILTER, Head, Link, Owned, Sealed, malformed, row_key,
 };
 use crate::page::{Digest, Label, digest_of};
-use crate::{Action, Call, Ending, Event, Keys, Page, Touch, Who, encode};
+use crate::{Action, Call, Ending, Event, Keys, Page, Queue, Touch, Who, encode};
 
-/// The method of the event that stands for a client's emptied pages, at the time of the last.
+/// The method of the event that stands for a client's emptied pages, at a time that none of them passes.
 pub const DISCARDED: &str = "Discarded";
 
 /// One search ends once it has got past any of these.
@@ -90,6 +90,7 @@ struct Walk<'a, V> {
 
 impl Search {
     /// It passes over the pages that are gone, or older than the query, even if it is given no others.
+    /// A search for events that is given none returns those that wait in the [`Queue`].
     pub fn run(&self, view: &impl View) -> Result<Found> {
         let (query, extent) = (&self.query, Extent::of(view.get(EXTENT)?)?);
         let rows = |pages: Range<u64>| {
@@ -116,6 +117,9 @@ impl Search {
         let (accounts, links) = Default::default();
         let mut walk =
             Walk { view, query, extent, accounts, links, found, found_bytes: 0, read_bytes: 0 };
+        if self.pages.is_empty() && query.purpose == Purpose::Events {
+            walk.sift_queue()?;
+        }
         let end = self.pages.end.clamp(next, extent.end);
         let mut rows = rows(next..end);
         while walk.found.next < end
@@ -202,7 +206,8 @@ impl<V: View> Walk<'_, V> {
     /// Returns the page's link, unless something is wrong with it.
     fn visit(&mut self, row: &Row) -> Result<Option<Link>> {
         let (query, number, link) = (self.query, self.found.next, Some(digest_of(row.head())));
-        let Some((Head { label, previous: previous_link, .. }, owned)) = Head::of(row) else {
+        let Some((Head { label, previous: previous_link, newest_ms, .. }, owned)) = Head::of(row)
+        else {
             return Ok(None);
         };
         let (owner, previous, last, emptied) = match owned {
@@ -224,7 +229,7 @@ impl<V: View> Walk<'_, V> {
             Some(owner) if self.extent.is_stray(owner) => return Ok(link),
             Some(Owner::Seals) if emptied == Some(number) => return Ok(link),
             Some(owner) if emptied == Some(number) => {
-                self.note_discarded(owner.name(), &label);
+                self.note_discarded(owner.name(), &label, newest_ms);
                 return Ok(link);
             }
             _ if !previous.map_or(Ok(true), |it| self.has_link(it, previous_link))? => {
@@ -253,20 +258,33 @@ impl<V: View> Walk<'_, V> {
         Ok(if is_shown { self.sift(&page).and(link) } else { link })
     }
 
-    /// Those calls may have had any key, user or earlier time.
-    fn note_discarded(&mut self, client: &str, last: &Label) {
+    /// On full disks they can wait there for long. Under load, the later rows are younger than the search.
+    fn sift_queue(&mut self) -> Result<()> {
+        for (keeper, sheets) in Queue::of(self.view)?.first_sheets(self.view)?.1 {
+            let sheets = Vec::from_iter(sheets.iter().map(|it| (it.who(), &it.events[..])));
+            let id = u128::from_le_bytes(
+                *digest_of(sheets[0].1).first_chunk().expect("it has 32 bytes"),
+            );
+            self.sift(&Page::compose(&keeper, id, &sheets).2).expect("it was just composed");
+        }
+        Ok(())
+    }
+
+    /// Those calls may have had any key, user or time up to `time_ms`. That is later than the `last` page's
+    /// own if its keeper was slow to store it.
+    fn note_discarded(&mut self, client: &str, last: &Label, time_ms: u64) {
         let who = Who { client: client.into(), key_id: 0 };
         let touches = [Touch::new(Action::Administer, Keys::under(&[]))].into_iter().collect();
         let event = encode(&Event {
             call: Call { method: DISCARDED, touches, ..Call::default() },
-            ending: Ending { time_ms: *last.times_ms.end(), ..Ending::default() },
+            ending: Ending { time_ms, ..Ending::default() },
         });
         let id = u128::from_le_bytes(*last.page.first_chunk().expect("it has 32 bytes"));
         let (label, _, page) = Page::compose("", id, &[(&who, &event)]);
         match self.query.purpose {
             // So that no search of a restored trail passes over it.
             Purpose::Copy => {
-                let times_ms = 0..=*label.times_ms.end();
+                let times_ms = 0..=time_ms;
                 self.copy(&Label { times_ms, filter: None, ..label }, &[], &page)
             }
             _ => self.sift(&page).expect("it was just composed"),

@@ -129,6 +129,10 @@ impl Archive {
     pub(crate) fn encode(&self, name: &str, contents: &impl Serialize) -> Result<Vec<u8>> {
         let mut sealed = Vec::new();
         self.key.seal(name, [&postcard::to_stdvec(contents)?[..]], &mut sealed);
+        ensure!(
+            sealed.len() as u64 <= ENTRY_BYTES_MAX,
+            "{name} would be too large to be read again"
+        );
         Ok(sealed)
     }
 

@@ -126,8 +126,9 @@ impl Clock {
         witnesses + usize::from(has_witness) >= 2 && self.now() < date
     }
 
+    /// The latest that each can show now, however slow its answer was.
     fn keepers_times(&self) -> Vec<Time> {
-        self.readings.lock().values().map(|it| it.time + it.answered.elapsed()).collect()
+        self.readings.lock().values().map(|it| it.time + it.asked.elapsed()).collect()
     }
 
     /// Like [`now`](Self::now), but later than every earlier tick. So ticks give the order of
@@ -184,6 +185,16 @@ mod tests {
         assert!(clock.set_back_from().is_none());
         clock.note("a", own, Instant::now());
         assert!(clock.set_back_from().is_some());
+    }
+
+    #[test]
+    fn slow_answers_are_no_setback() {
+        let (clock, keepers, delay) = (Clock::default(), Time::now() - DAY, 5 * SETBACK_MIN);
+        clock.stay_after(keepers);
+        for keeper in ["a", "b", "c"] {
+            clock.note(keeper, keepers - delay, Instant::now() - delay);
+        }
+        assert!(clock.now() < keepers - SETBACK_MIN && clock.set_back_from().is_none());
     }
 
     /// TL4, TO2, TO4.

@@ -1,10 +1,11 @@
 //! Each generation has the latest `cluster.toml`, so that the layout, tuning and rights
 //! outlive the administrator's folder. The file holds no key.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use config::Cluster;
+use config::{Cluster, Shard};
 use keeper_server::admin;
 use tokio::sync::watch;
 use transfer::KeyValue;
@@ -36,6 +37,23 @@ impl LatestConfiguration {
             .to_owned()
     }
 
+    /// The file, unless the cluster has gone on from it. Its keepers may have moved since.
+    pub fn cluster(&self) -> Cluster {
+        let (version, text) = &*self.committed.borrow();
+        let newer = (*version > self.file.version).then(|| Cluster::parse(text, self.file.path()));
+        newer.and_then(Result::ok).unwrap_or_else(|| self.file.clone())
+    }
+
+    /// Whether some shard is now served at other addresses than in `earlier`.
+    pub fn have_keepers_moved_from(&self, earlier: &Cluster) -> bool {
+        let addresses = |cluster: &Cluster| {
+            let address = |name: &String| cluster.node(name)?.client.clone();
+            let of_shard = |it: &Shard| BTreeSet::from_iter(it.keepers.iter().map(address));
+            Vec::from_iter(cluster.shards().iter().map(of_shard))
+        };
+        addresses(&self.cluster()) != addresses(earlier)
+    }
+
     pub fn is_upgraded(&self) -> bool {
         Cluster::parse(&self.text(), self.file.path())
             .is_ok_and(|it| config::is_upgraded(it.protocol))
@@ -53,7 +71,7 @@ impl LatestConfiguration {
     }
 
     pub async fn fetch(&self) -> Result<()> {
-        let fetched = admin::fetch(&self.file, FETCH_PATIENCE).await?;
+        let fetched = admin::fetch(&self.cluster(), FETCH_PATIENCE).await?;
         self.committed
             .send_modify(|it| *it = std::mem::take(it).max((fetched.version, fetched.text)));
         Ok(())

@@ -50,7 +50,7 @@ pub use pack::Row;
 pub use place::Place;
 pub use plan::Plan;
 pub use prefix::Reversal;
-pub use restore::restore_all;
+pub use restore::{committed, restore_all};
 pub use time::Time;
 pub use verify::{Verified, verify};
 pub use writer::{Options, back_up, open_for_writing};

@@ -43,7 +43,7 @@ pub struct Reversal {
     /// Its erasures are those that the plan allows for, and any later ones beside the prefix.
     destination: Mutex<Destination>,
     limits: TxnLimits,
-    /// By shard, from before the present records were read.
+    /// By shard, from when the present records had been read.
     deletions: Vec<Deletions>,
     /// Each key with its present revision, or 0 if it is absent.
     to_put: HashMap<Bytes, i64>,
@@ -69,9 +69,6 @@ impl Reversal {
         let destination =
             plan.destination.clone().context("the plan lacks the cluster's erasures")?;
         let (shard_map, cluster) = (destination.shard_map.clone(), Source::of_cluster(cluster)?);
-        let watch = |shard: &Source| Deletions::from_now(shard.clone(), prefix.clone());
-        let deletions = try_join_all(destination.shards.iter().map(watch)).await?;
-        let destination = Mutex::new(destination);
         // A slice would keep its whole pack or response in memory.
         let summary = |it: KeyValue| {
             (Bytes::copy_from_slice(&it.key), ((fingerprint(&it.value), it.lease), it.mod_revision))
@@ -85,6 +82,10 @@ impl Reversal {
         leases.remove(&0);
         let present = cluster.fetch(keys_under(&cluster, prefix.clone()), 0);
         let mut present: HashMap<_, _> = one_by_one(present).map_ok(summary).try_collect().await?;
+        // Only now, since that read waits for a large delete that is under way, which is no later write.
+        let watch = |shard: &Source| Deletions::from_now(shard.clone(), prefix.clone());
+        let deletions = try_join_all(destination.shards.iter().map(watch)).await?;
+        let destination = Mutex::new(destination);
         let (mut to_put, mut unchanged) = (HashMap::new(), 0);
         for (key, (value, _)) in earlier {
             match present.remove(&key) {

@@ -52,14 +52,18 @@ pub async fn restore_all(plan: &mut Plan, cluster: &Cluster, say: Say) -> Result
     Ok((states.iter().map(|it| it.records).sum(), states[0].revision))
 }
 
+/// The configuration that the keepers go by. The file may be older, or have edits that are not applied.
+pub async fn committed(file: &Cluster) -> Result<Cluster> {
+    Ok(Cluster::parse(&admin::fetch(file, FETCH_PATIENCE).await?.text, file.path())?)
+}
+
 /// Release 0.2.0 can neither inherit erasures nor read the audit trail of an upgraded cluster.
 async fn check_protocol(plan: &Plan, cluster: &Cluster) -> Result<()> {
     let is_upgraded = |it: &Cluster| config::is_upgraded(it.protocol);
     let was_upgraded = plan.old_cluster(cluster, drop).await?.as_ref().is_some_and(is_upgraded);
     if !is_upgraded(cluster) && (was_upgraded || plan.erasures.in_all_shards().next().is_some()) {
-        let committed = admin::fetch(cluster, FETCH_PATIENCE).await?;
         ensure!(
-            is_upgraded(&Cluster::parse(&committed.text, cluster.path())?),
+            is_upgraded(&committed(cluster).await?),
             "nothing was changed: the backup has erasures, or is of an upgraded cluster, and this one \
              has the protocol of release 0.2.0; run `blindlog upgrade` first"
         );

@@ -37,6 +37,8 @@ const IDLE_TIME: Duration = Duration::from_millis(1500);
 /// A writer that has stored no entry for so long is taken to be dead. If it is not, it stops at its next.
 const WRITER_SILENCE: Duration = Duration::from_secs(5);
 const NOTE_INTERVAL: Duration = Duration::from_secs(2);
+/// More than an election takes.
+const NOTE_PATIENCE: Duration = Duration::from_secs(10);
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 const FOLLOWING_REPORT_INTERVAL: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
@@ -202,7 +204,9 @@ impl Writer {
 
     async fn run(&mut self) -> Result<()> {
         // Keepers may have been replaced since the last try, or the certificate renewed.
-        let cluster = Cluster::load(self.config.file.path())?;
+        self.config.reread().await;
+        _ = self.config.fetch().await;
+        let cluster = self.config.cluster();
         self.sources = Source::of_each_shard(&cluster)?;
         self.begin().await?;
         flush_trail(&cluster, self.options.say).await;
@@ -218,7 +222,7 @@ impl Writer {
             };
             self.is_whole &= !matches!(turn, Turn::Damaged(_));
             if matches!(turn, Turn::Done) {
-                try_join_all(self.notifier().tell(self.reach())).await?;
+                self.tell(self.reach()).await?;
             }
             let has_ended = matches!(turn, Turn::Done | Turn::Interrupted);
             self.draft.writer = (!has_ended).then_some(self.id);
@@ -257,9 +261,8 @@ impl Writer {
                 .iter()
                 .zip(&self.draft.shards)
                 .for_each(|(it, shard)| it.begin_at(shard.revision));
-            try_join_all(self.notifier().tell(None)).await?;
+            self.tell(None).await?;
         }
-        _ = self.config.fetch().await;
         self.clock.stay_after(self.draft.latest_time());
         self.clock.note_end(self.draft.reached);
         self.allow_for_setback().await?;
@@ -410,7 +413,12 @@ impl Writer {
         let mut ticks = interval(ENTRY_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (stop, say) = (self.stop.clone(), self.options.say);
-        let flushed = stop.cancelled().then(|()| flush_trail(cluster, say)).shared();
+        let config = self.config.clone();
+        let flush = async |()| {
+            _ = config.fetch().await;
+            flush_trail(&config.cluster(), say).await
+        };
+        let flushed = stop.cancelled().then(flush).shared();
         let mut stopping = pin!(flushed.clone().fuse());
         let mut stopped = pin!(flushed.then(|()| sleep(CATCH_UP_TIME)));
         let mut goal = (!self.options.follows).then_some(self.began);
@@ -432,6 +440,8 @@ impl Writer {
                     while seen[shard].pop_front_if(|it| self.draft.reach(shard, *it)).is_some() {}
                 }
                 _ = ticks.tick() => {
+                    let goes_on = follows && !stop.is_cancelled();
+                    ensure!(!(goes_on && self.config.have_keepers_moved_from(cluster)), "a keeper has moved");
                     self.allow_for_setback().await?;
                     let rest = if self.options.follows { COPY_PAUSE_MIN } else { Duration::ZERO };
                     if self.draft.is_generation_due(self.options.keep.map(|it| it.max(rest)), self.clock.now()) {
@@ -524,7 +534,7 @@ impl Writer {
         let (revision, lineage) = (self.sources[shard].revision().await?, &self.lineages[shard]);
         self.draft.skip_to(shard, revision, lineage.proven());
         lineage.begin_at(revision);
-        try_join_all(self.notifier().tell(None)).await?;
+        self.tell(None).await?;
         Ok(())
     }
 
@@ -572,6 +582,16 @@ impl Writer {
         let end = self.draft.spans.end().filter(|&end| self.is_whole && end >= self.began)?;
         let [end, now] = [end, self.clock.now()].map(|it| self.draft.setbacks.shown(it));
         Some((end, end.min(now) + self.options.stale_after))
+    }
+
+    /// A cluster that takes no writes must not stop a backup.
+    async fn tell(&self, reach: Option<(Time, Time)>) -> Result<()> {
+        let notifier = self.notifier();
+        match timeout(NOTE_PATIENCE, try_join_all(notifier.tell(reach))).await {
+            Ok(notes) => _ = notes?,
+            Err(_) => (self.options.say)("The cluster has not taken note of this run, so `status` may call the backup stale.".into()),
+        }
+        Ok(())
     }
 
     fn notifier(&self) -> Notifier {

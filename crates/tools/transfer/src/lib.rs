@@ -31,5 +31,5 @@ pub use landmark::{Landmark, OtherHistory};
 pub use leases::Leases;
 pub use load::{Load, unused_revision};
 pub use rows::{Rows, bytes_of, one_by_one, read_ahead};
-pub use source::{Source, is_compacted};
+pub use source::{Source, is_compacted, is_out_of_space};
 pub use target::Target;

@@ -276,6 +276,13 @@ pub(crate) fn range(key: Bytes, range_end: Bytes, revision: i64) -> RangeRequest
     RangeRequest { key, range_end, revision, serializable: revision == 0, ..Default::default() }
 }
 
+/// Whether a write was refused because the disks are full.
+pub fn is_out_of_space(error: &anyhow::Error) -> bool {
+    error
+        .downcast_ref::<Failed>()
+        .is_some_and(|it| it.status.message().ends_with("database space exceeded"))
+}
+
 pub(crate) fn is_too_large(error: &anyhow::Error) -> bool {
     has_code(error, Code::ResourceExhausted)
 }

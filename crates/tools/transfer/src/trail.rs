@@ -80,10 +80,14 @@ impl Source {
     }
 
     /// Goes through all that is kept now, in order, and past any page that is broken.
-    pub fn search_trail(&self, query: &Query) -> impl Stream<Item = Result<Found>> {
+    /// `opening` is what a search of no pages has found. Its events are the latest, and come last.
+    pub fn search_trail(
+        &self,
+        query: &Query,
+        mut opening: Found,
+    ) -> impl Stream<Item = Result<Found>> {
         async_stream::try_stream! {
-            let opening = self.search_pages(query, 0..0).await?;
-            let (first, end) = (opening.next, opening.kept.end);
+            let (first, end, latest) = (opening.next, opening.kept.end, std::mem::take(&mut opening.pages));
             yield opening;
             let length = (end - first).div_ceil(STRETCHES_AT_ONCE).clamp(1, STRETCH_PAGES_MAX);
             let length = length.max((end - first) / STRETCHES_MAX);
@@ -99,6 +103,9 @@ impl Source {
                     found = self.search_pages(query, next..end).await?;
                 }
                 yield found;
+            }
+            if !latest.is_empty() {
+                yield Found { pages: latest, ..Found::default() };
             }
         }
     }

@@ -33,7 +33,11 @@ impl Source {
 
     /// Up to which a load has filled the shard, or 1.
     pub async fn loaded_revision(&self) -> Result<i64> {
-        Ok(self.ask_loader(None).await?.state.map_or(1, |it| it.revision.max(1)))
+        match self.note_backup(BackupNote::default()).await?.loaded_revision {
+            // Release 0.2.0 tells it only through its log.
+            0 => Ok(self.ask_loader(None).await?.state.map_or(1, |it| it.revision.max(1))),
+            revision => Ok(revision),
+        }
     }
 
     async fn ask_loader(&self, step: Option<Step>) -> Result<LoadResponse> {

@@ -69,6 +69,9 @@ impl Connection {
         let shard = self.api.administer(request.shard, &self.caller, &self.quota).await?;
         let search: Search = postcard::from_bytes(&request.search)
             .or(Err(errors::rejected(Rejection::Malformed)))?;
+        if search.query.purpose == Purpose::Copy {
+            self.api.flushes.copies.note();
+        }
         let sealed_end = self.seal_trail(shard.shard, &search).await?;
         let (book, user, address) = (self.book.clone(), user.clone(), self.caller.address);
         let has_copied = self.has_copied_trail.clone();

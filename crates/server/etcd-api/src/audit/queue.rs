@@ -1,7 +1,10 @@
 //! Makes pages of the events that saved writes have left in a shard's [`Queue`].
 
+use std::sync::Arc;
+
 use keeper::State;
 use keeper_server::{Command, Host};
+use parking_lot::Mutex;
 use paxos::ShardId;
 use store::{ClientId, Reader};
 use tokio::time::{Instant, sleep};
@@ -13,8 +16,22 @@ use crate::readers::off_thread;
 /// So many rows are folded before their time.
 const EARLY_ROWS: u64 = 2048;
 
-/// Whenever this keeper leads `shard`.
-pub async fn fold_in_time(host: Host, shard: ShardId) {
+/// When a backup last asked this keeper for pages.
+#[derive(Clone, Default)]
+pub struct Copies(Arc<Mutex<Option<Instant>>>);
+
+impl Copies {
+    pub fn note(&self) {
+        *self.0.lock() = Some(Instant::now());
+    }
+
+    fn go_on(&self) -> bool {
+        self.0.lock().is_some_and(|it| it.elapsed() < GATHERING_TIME)
+    }
+}
+
+/// Whenever this keeper leads `shard`. On low disks only if that saves room, or a backup waits for them.
+pub async fn fold_in_time(host: Host, shard: ShardId, copies: Copies) {
     let mut empty_at = Instant::now();
     loop {
         match as_leader(&host, shard).await {
@@ -22,6 +39,11 @@ pub async fn fold_in_time(host: Host, shard: ShardId) {
                 let rows = queue.end - queue.first;
                 let is_due = match host.shards().get(&shard).is_some_and(is_writable) {
                     true => empty_at.elapsed() >= GATHERING_TIME || rows >= EARLY_ROWS,
+                    false if empty_at.elapsed() >= GATHERING_TIME && copies.go_on() => {
+                        // A refusal is not repeated sooner.
+                        empty_at = Instant::now();
+                        true
+                    }
                     false => {
                         let store = store.clone();
                         off_thread(move || queue.would_shrink(&store.snapshot()))

@@ -63,6 +63,7 @@ pub struct Flushes {
     /// Until then, answers wait for their events.
     leaves_by: Arc<RwLock<Option<Instant>>>,
     pub(super) spool: Spool,
+    pub(super) copies: super::queue::Copies,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -99,7 +100,7 @@ impl Scribe {
         let (sent, unsent) = host.recorder().adopt(&writer.unstored);
         flushes.spool.start(writer, host.clone())?;
         let task = tokio::spawn(run(host.clone(), flushes.clone(), sent, unsent));
-        let fold = |shard| super::queue::fold_in_time(host.clone(), shard);
+        let fold = |shard| super::queue::fold_in_time(host.clone(), shard, flushes.copies.clone());
         let _folding = all_shards(&host).into_iter().map(fold).collect();
         Ok(Self { task, host, flushes, _folding })
     }

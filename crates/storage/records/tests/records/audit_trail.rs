@@ -122,6 +122,25 @@ fn left_after(flood: impl Iterator<Item = Bytes>) -> BTreeSet<(String, String)> 
     left
 }
 
+/// TO8
+#[test]
+fn the_mark_of_discarded_calls_covers_those_before_a_page_that_came_late() {
+    let late = page_of("kiosk", 0..2000);
+    std::thread::sleep(Duration::from_millis(3));
+    let begun_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let [first, kept] = [(); 2].map(|()| page_of("kiosk", 0..2000));
+    let mut rig = Rig::new(FOREVER);
+    let retention =
+        Retention { age: Duration::MAX, bytes: kept.len() as u64 * 3 / 2, grows: false };
+    rig.lead_with(Records::new(FOREVER).with_trail(Ledger::following(move || retention)));
+    rig.since_last_run = Some(Duration::from_secs(1));
+    rig.execute(vec![page_of("ward", 7..8), first, late, kept]);
+    (0..3).for_each(|_| rig.settle());
+    let marks = verify(&rig.reader.snapshot()).pages;
+    let mark = Event::all(&marks[0].sheets[0].1).next().unwrap().unwrap();
+    assert!(mark.call.method == trail::DISCARDED && mark.ending.time_ms >= begun_ms);
+}
+
 /// K127
 #[test]
 fn a_flood_pushes_out_only_itself_and_that_is_marked() {

@@ -8,7 +8,7 @@ use crate::rig::*;
 fn note(rig: &mut Rig, [log_id, through_ms, stale_ms]: [u64; 3]) -> [u64; 3] {
     let mut command = Vec::new();
     records::note_backup(
-        &BackupNote { log_id, through_ms, stale_ms, backup_id: 1, count: 0 },
+        &BackupNote { log_id, through_ms, stale_ms, backup_id: 1, ..Default::default() },
         &mut command,
     );
     let reply = rig.execute(vec![command.into()]).remove(0).unwrap();

@@ -91,6 +91,21 @@ fn the_events_of_deletes_are_made_into_pages_on_a_full_disk() {
 
 /// TK4.
 #[test]
+fn a_search_opens_with_the_events_that_are_in_no_page_yet() {
+    let mut rig = Rig::new(FOREVER);
+    let waiting = |rig: &Rig, prefix: &str| {
+        let query = Query { prefix: prefix.into(), ..Query::default() };
+        let pages = Search { query, pages: 0..0 }.run(&rig.reader.snapshot()).unwrap().pages;
+        pages.iter().flat_map(|it| &it.sheets).flat_map(|it| Event::all(&it.1)).count()
+    };
+    send(&mut rig, vec![("a", put("a", 0)), ("b", put("b", 0))]);
+    assert_eq!([waiting(&rig, ""), waiting(&rig, "b")], [2, 1]);
+    let fold = fold_command(&rig);
+    trail_after(&mut rig, vec![fold]);
+    assert_eq!(waiting(&rig, ""), 0);
+}
+
+#[test]
 fn one_large_event_is_worth_a_page_on_a_full_disk() {
     let mut rig = Rig::new(FOREVER);
     let many = Vec::from_iter((0..500).map(|it| format!("b{it}"))).join(",");

@@ -167,3 +167,9 @@ async fn an_entry_without_a_generation_is_named() {
             .is_err_and(|it| it.to_string().contains("is not what was written"))
     );
 }
+
+#[tokio::test]
+async fn what_could_not_be_read_again_is_not_stored() {
+    let archive = world_after(0, 0).await.archive;
+    assert!(archive.encode("name", &"x".repeat(33 << 20)).is_err());
+}

@@ -77,8 +77,9 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let (time, origin) = (plan.time, plan.cluster);
     let Some(prefix) = args.prefix else {
-        let missing = plan.clients_missing_in(&cluster, say).await?;
-        if let Some(bytes) = plan.audit_bytes_lacking_in(&cluster).await? {
+        let committed = backup::committed(&cluster).await?;
+        let missing = plan.clients_missing_in(&committed, say).await?;
+        if let Some(bytes) = plan.audit_bytes_lacking_in(&committed).await? {
             ensure!(
                 args.yes,
                 "nothing was changed: the cluster has less room for the audit trail than the old one \

@@ -15,7 +15,7 @@ pub struct BackupReport {
 impl BackupReport {
     /// `None` until a backup has finished its first copy.
     pub fn of(view: &impl store::View) -> Option<Self> {
-        let note = records::backup_note(view).ok().filter(|it| it.through_ms > 0)?;
+        let note = records::backup_note(view, None).ok().filter(|it| it.through_ms > 0)?;
         Some(Self { through_ms: Time(note.through_ms), stale: Time::now() > Time(note.stale_ms) })
     }
 

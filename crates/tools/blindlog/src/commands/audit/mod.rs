@@ -9,6 +9,7 @@ use anyhow::{Result, ensure};
 use backup::Time;
 use clap::builder::NonEmptyStringValueParser;
 use config::Cluster;
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt};
 use trail::{Found, Purpose, Query};
 use transfer::{Source, flush_trail};
@@ -78,7 +79,11 @@ pub async fn run(args: Args) -> Result<()> {
 
 /// It always reads on in the shard that is furthest back.
 async fn print(shards: &[Source], query: &Query) -> Result<()> {
-    let searches = shards.iter().map(|it| it.search_trail(query).boxed_local());
+    let openings = try_join_all(shards.iter().map(|it| it.search_pages(query, 0..0))).await?;
+    let searches = shards
+        .iter()
+        .zip(openings)
+        .map(|(it, opening)| it.search_trail(query, opening).boxed_local());
     let mut searches = Vec::from_iter(searches.enumerate().map(|(shard, it)| (None, shard, it)));
     let (mut lines, mut flaws) = (Lines::new(), Vec::new());
     while let Some(at) = (0..searches.len()).min_by_key(|&at| searches[at].0) {

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use backup::Time;
 use futures_util::TryStreamExt;
 use trail::{Event, Link, Purpose, Query};
-use transfer::Source;
+use transfer::{Source, is_out_of_space};
 
 use crate::output::{counted, say};
 
@@ -22,8 +22,18 @@ pub async fn verify(shards: &[Source], earlier: Option<Seal>) -> Result<()> {
     );
     let query = Query::to(Purpose::Verify);
     let (mut seal, mut flaws) = (Seal(Vec::new()), Vec::new());
+    let mut is_sealed = true;
     for (shard, source) in shards.iter().enumerate() {
-        let (mut search, mut last) = (pin!(source.search_trail(&query)), Default::default());
+        let opening = match source.search_pages(&query, 0..0).await {
+            // Only the opening of a check adds a page.
+            Err(error) if is_out_of_space(&error) => {
+                is_sealed = false;
+                source.search_pages(&Query::to(Purpose::Copy), 0..0).await?
+            }
+            opening => opening?,
+        };
+        let (mut search, mut last) =
+            (pin!(source.search_trail(&query, opening)), Default::default());
         while let Some(found) = search.try_next().await? {
             flaws.extend(super::flaw(shard, &found));
             for (who, events) in found.pages.iter().flat_map(|it| &it.sheets) {
@@ -61,9 +71,14 @@ pub async fn verify(shards: &[Source], earlier: Option<Seal>) -> Result<()> {
         }
     }
     ensure!(flaws.is_empty(), "{}", flaws.join("\n"));
-    say(format!(
-        "The trail is whole. Keep this elsewhere, and give it to the next check:\n--seal {seal}"
-    ));
+    say(match is_sealed {
+        true => format!(
+            "The trail is whole. Keep this elsewhere, and give it to the next check:\n--seal {seal}"
+        ),
+        false => {
+            "The trail is whole. The disks have no room for a new seal, so keep the last.".into()
+        }
+    });
     Ok(())
 }
 

@@ -1,0 +1,11 @@
+# A following backup did not know of keepers that had moved (TN3, TN4)
+
+**Who found it.** An independent check of the runbook.
+
+**How it showed.** After one keeper was replaced, the backup lacked its last reads at SIGTERM. After all three were, it stood still for two minutes, or for good if it ran from a copy of the folder.
+
+**Cause.** It took the keepers' addresses once, from its own file.
+
+**Fix.** It goes by the committed configuration if that is newer, asks that one's keepers for the next, and begins a new try once a shard's addresses have changed.
+
+**Test.** `TestABackupFollowsItsKeepersToNewMachines`. **Cost.** The backup pauses for two seconds at each step of a move. It asks every five seconds, so if all keepers are replaced quicker than that, only its file can tell it.

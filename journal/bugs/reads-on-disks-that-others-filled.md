@@ -31,10 +31,18 @@ that it needed to compact, and deletes then freed nothing. Two tests had shown t
 
 A shard now takes at most a 32nd of the reserve in this way, until it has other room again or restarts, and none while it is being refilled.
 
+## The ballast follows the load
+
+Under any load of megabytes a second, more was in flight than 4 MiB took. The ballast now grows to twice what the node has written in one second, up to 64 MiB or a sixteenth of the reserve.
+It never shrinks by itself. So a busy node holds 60 MiB more of its reserve, and an idle one, or a test's, no more than before.
+
+The tests are `TestReadsGoOnWithTheUsualLoadInFlightAsTheDisksFill` and `it_grows_with_the_load_up_to_its_part_of_the_reserve`.
+
 ## What is still open
 
 What was in flight as the disks filled must be stored before the next leader's slot. If that is more than the ballast and the free space take, or half of that on an acceptor, a failover still stops reads until there is room.
-`TestReadsGoOnWithMoreInFlightThanAFullDiskTakes` shows it. To cover a whole window, the ballast would have to be over a hundred megabytes on every node.
+`TestReadsGoOnWithMoreInFlightThanAFullDiskTakes` shows it. That takes a burst far above the load before it, a small reserve, or over 32 MiB of shares in flight.
+Recovery cannot drop those slots instead: four acceptors may hold them, and the three that say they do not may include two liars.
 
 The same holds if a full acceptor that is needed lags by over 64 slots, or once the ballast is spent, which takes about a hundred failovers on a disk that stays full.
 A file system that cannot set blocks aside, such as ZFS, gets no ballast.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -85,20 +86,71 @@ func TestReadsGoOnWithMoreInFlightThanAFullDiskTakes(t *testing.T) {
 		victims := tooMany["acceptors"](t)
 		moveTo(t, disks, victims)
 		t.Load.Stop()
-		leader := t.Leader()
-		t.Inflict(trial.Freeze, victims)
-		ctx, cancel := context.WithTimeout(context.Background(), 300*time.Millisecond)
-		defer cancel()
-		_, _ = t.ClientOf(leader).Put(ctx, ballastPrefix, strings.Repeat("v", 1_400_000))
-		defer hog(t, victims, 0)()
-		t.Inflict(trial.Kill, victims.And(leader))
-		t.Revive(victims.And(leader))
-		ctx, cancel = context.WithTimeout(context.Background(), 8*time.Second)
-		defer cancel()
-		_, err := t.ClientOf(leader).Get(ctx, "absent")
-		t.Require(err == nil, "no read after the restart: %w", err)
-		t.Abandon()
+		readAfterFillingInMidFlight(t, victims, 1, func() func() { return hog(t, victims, 0) })
 	})
+}
+
+// An idle node's ballast is 4 MiB, and these puts take more. The same load came before them.
+func TestReadsGoOnWithTheUsualLoadInFlightAsTheDisksFill(t *testing.T) {
+	disks := mountSmallDisks(t, 3)
+	resize := func(disk string, bytes int64) error {
+		return syscall.Mount("", disk, "", syscall.MS_REMOUNT, fmt.Sprint("size=", bytes))
+	}
+	large := make(chan string, 3)
+	for range 3 {
+		disk := <-disks
+		must(t, resize(disk, 1<<30))
+		large <- disk
+	}
+	tuning := map[string]any{"reserve_bytes": "256MiB"}
+	run(t, trial.Options{Sharing: "shamir", Tuning: tuning, Load: load.Light}, func(t *trial.Trial) {
+		victims := tooMany["acceptors"](t)
+		moveTo(t, large, victims)
+		t.Load.Stop()
+		t.Eventually(func() error {
+			sendLargePuts(t, t.Leader(), 4, 5*time.Second)
+			for _, node := range victims {
+				var file syscall.Stat_t
+				if err := syscall.Stat(filepath.Join(node.Data(), "ballast"), &file); err != nil || file.Blocks*512 < 16<<20 {
+					return errors.Join(fmt.Errorf("the ballast of %v has not grown", node), err)
+				}
+			}
+			return nil
+		})
+		readAfterFillingInMidFlight(t, victims, 4, func() func() {
+			for _, node := range victims {
+				var disk syscall.Statfs_t
+				t.Must(syscall.Statfs(node.Data(), &disk))
+				t.Must(resize(node.Data(), int64(disk.Blocks-disk.Bfree)*disk.Bsize))
+			}
+			return func() {}
+		})
+	})
+}
+
+func readAfterFillingInMidFlight(t *trial.Trial, victims cluster.Nodes, puts int, fill func() (giveBack func())) {
+	leader := t.Leader()
+	t.Inflict(trial.Freeze, victims)
+	sendLargePuts(t, leader, puts, 300*time.Millisecond)
+	defer fill()()
+	t.Inflict(trial.Kill, victims.And(leader))
+	t.Revive(victims.And(leader))
+	ctx, cancel := context.WithTimeout(context.Background(), 8*time.Second)
+	defer cancel()
+	_, err := t.ClientOf(leader).Get(ctx, "absent")
+	t.Require(err == nil, "no read after the restart: %w", err)
+	t.Abandon()
+}
+
+// sendLargePuts sends so many puts at once, whatever becomes of them.
+func sendLargePuts(t *trial.Trial, keeper *cluster.Node, count int, patience time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	var puts sync.WaitGroup
+	for range count {
+		puts.Go(func() { _, _ = t.ClientOf(keeper).Put(ctx, ballastPrefix, strings.Repeat("v", 1_400_000)) })
+	}
+	puts.Wait()
 }
 
 // hog takes all but so many bytes of each node's disk, and whatever is freed, until it is told to give it back.

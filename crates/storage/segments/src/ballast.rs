@@ -3,6 +3,7 @@
 //! No read is answered until a new leader has stored a slot, or a restarted acceptor has caught up.
 //! On a full disk the node gives up as much of the ballast as such a write needs, just before it.
 //! Some needs cannot be known beforehand: see [`Ballast::spend_on`].
+//! What was in flight as the disk filled must be stored first, so it grows with the node's load.
 //!
 //! Its blocks lie beyond its end, so a copy of the folder does not carry them. It holds no data, and
 //! a failure here leaves the node as it would be without one.
@@ -12,6 +13,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::fs::FallocateFlags;
@@ -21,7 +23,12 @@ use crate::inodes::Inodes;
 pub const BALLAST_FILE: &str = "ballast";
 
 /// Twice the largest record, or the slots of a hundred leaders.
-const BYTES_MAX: u64 = 4 << 20;
+const IDLE_BYTES: u64 = 4 << 20;
+/// A whole window, by default.
+const BYTES_MAX: u64 = 64 << 20;
+/// What a node writes in this time is taken to be the most that can be in flight. It holds twice
+/// that, since an acceptor gives an Accept no more than half of what it has.
+const FLIGHT_TIME: Duration = Duration::from_secs(1);
 /// It is taken out of the reserve, so it must be a small part of that.
 const RESERVE_DIVISOR: u64 = 16;
 
@@ -33,7 +40,11 @@ pub struct Ballast {
     /// Locked while the file changes.
     path: Mutex<PathBuf>,
     reserve_bytes: u64,
+    /// Zero once the file system has failed to hold any.
     wanted_bytes: AtomicU64,
+    /// By the node, since the time in `counted_from`.
+    written_bytes: AtomicU64,
+    counted_from: Mutex<Option<Instant>>,
     held_bytes: AtomicU64,
     is_first_refill: AtomicBool,
     pub(crate) inodes: Inodes,
@@ -45,7 +56,9 @@ impl Ballast {
         let path = folder.join(BALLAST_FILE);
         Self {
             reserve_bytes,
-            wanted_bytes: BYTES_MAX.min(reserve_bytes / RESERVE_DIVISOR).into(),
+            wanted_bytes: IDLE_BYTES.min(reserve_bytes / RESERVE_DIVISOR).into(),
+            written_bytes: 0.into(),
+            counted_from: None.into(),
             held_bytes: path.metadata().map_or(0, |it| it.blocks() * 512).into(),
             is_first_refill: true.into(),
             path: path.into(),
@@ -55,6 +68,10 @@ impl Ballast {
 
     pub fn bytes(&self) -> u64 {
         self.held_bytes.load(Relaxed)
+    }
+
+    pub(crate) fn count_write(&self, bytes: usize) {
+        self.written_bytes.fetch_add(bytes as u64, Relaxed);
     }
 
     /// Gives up what a disk with `free_bytes` lacks for a write of `needed_bytes`, or all that it has.
@@ -103,9 +120,9 @@ impl Ballast {
         }
     }
 
-    /// A disk with more free bytes than any ballast lacks something else, such as inodes.
+    /// A disk with more free bytes than a small change could need lacks something else, such as inodes.
     fn could_help(&self) -> bool {
-        self.bytes() > 0 && self.real_free_bytes().is_some_and(|it| it < BYTES_MAX)
+        self.bytes() > 0 && self.real_free_bytes().is_some_and(|it| it < IDLE_BYTES)
     }
 
     /// Whatever the inodes. None without its file.
@@ -124,6 +141,7 @@ impl Ballast {
         } else if !(is_first && self.real_free_bytes().is_some_and(is_ample)) {
             return;
         }
+        self.follow_load();
         let wanted_bytes = self.wanted_bytes.load(Relaxed);
         if self.bytes() >= wanted_bytes {
             return;
@@ -142,6 +160,18 @@ impl Ballast {
             Err(error) if error.kind() == ErrorKind::StorageFull => {}
             // Such as a file system that cannot set blocks aside.
             Err(_) => self.wanted_bytes.store(0, Relaxed),
+        }
+    }
+
+    /// It only grows, and by doubling, so the file is seldom made anew.
+    fn follow_load(&self) {
+        let Some(mut from) = self.counted_from.try_lock() else { return };
+        let needed_bytes = (2 * self.written_bytes.load(Relaxed)).next_power_of_two();
+        let bytes = needed_bytes.min(BYTES_MAX).min(self.reserve_bytes / RESERVE_DIVISOR);
+        _ = self.wanted_bytes.try_update(Relaxed, Relaxed, |it| (it > 0).then_some(it.max(bytes)));
+        if from.is_none_or(|at| at.elapsed() >= FLIGHT_TIME) {
+            *from = Some(Instant::now());
+            self.written_bytes.store(0, Relaxed);
         }
     }
 }
@@ -175,6 +205,18 @@ mod tests {
         for (freed, held) in [(1, 2), (9, 4)] {
             ballast.take_back(freed * MIB);
             assert_eq!((ballast.bytes() / MIB, find().bytes() / MIB), (held, held));
+        }
+    }
+
+    /// A17.
+    #[test]
+    fn it_grows_with_the_load_up_to_its_part_of_the_reserve() {
+        let folder = tempfile::tempdir().unwrap();
+        let ballast = Ballast::find(folder.path(), 256 * MIB);
+        for (written, held) in [(1, 4), (3, 8), (0, 8), (100, 16)] {
+            ballast.count_write((written * MIB) as usize);
+            ballast.refill(256 * MIB);
+            assert_eq!(ballast.bytes() / MIB, held);
         }
     }
 }

@@ -266,6 +266,7 @@ impl RealFile {
     }
 
     fn write(&self, blocks: &[u8], write: impl Fn() -> io::Result<()>) -> io::Result<()> {
+        self.account.ballast().count_write(blocks.len());
         let is_small = blocks.len() <= BALLAST_WRITE_BYTES_MAX;
         if is_small { self.account.ballast().spend_on(write) } else { write() }
     }

@@ -32,6 +32,11 @@ func TestANeededAcceptorFullOfDeadValuesComesBack(t *testing.T) {
 	withValues(t, "ssms", separated.Small, separated.FullOfDeadValues)
 }
 
+// K165.
+func TestAStandbyKeepsToASmallQuotaAndRecoversAfterDeletes(t *testing.T) {
+	withValues(t, "ssms", separated.Small, separated.StandbyWithASmallQuota)
+}
+
 func TestAStandbyFullOfDeadValuesKeepsToItsQuota(t *testing.T) {
 	withValues(t, "ssms", separated.Small, separated.StandbyFullOfDeadValues)
 }

@@ -67,6 +67,46 @@ func FullOfDeadValues(t *trial.Trial) {
 	t.Restore()
 }
 
+// StandbyWithASmallQuota has three times a standby's quota and reserve saved, and then deleted. It needs Small.
+func StandbyWithASmallQuota(t *trial.Trial) {
+	const quotaBytes, reserveBytes = 8 << 20, 8 << 20
+	leader := t.Leader()
+	victim := t.Pick(1, t.Keepers().Except(leader))
+	t.Inflict(trial.Kill, victim)
+	t.Must(victim.Retune(map[string]any{"quota_bytes": quotaBytes}))
+	t.Restore()
+	t.Load.Stop()
+	putBulk(t, leader, 3*(quotaBytes+reserveBytes))
+	end := metric(t, leader, "end_slot")
+	t.Eventually(func() error {
+		if metric(t, victim[0], "end_slot") < end {
+			return fmt.Errorf("%v has stopped following the log", victim)
+		}
+		return nil
+	})
+	// The last message that it took comes on top.
+	used := valueBytes(victim[0])
+	t.Require(used <= 2*(quotaBytes+reserveBytes), "%v holds %d MiB, far beyond its quota", victim, used>>20)
+	t.ReadBack(t.Keepers().Except(victim...))
+
+	remove(t, leader, t.Partitions[0]+"bulk/")
+	t.Insist(func(ctx context.Context) error {
+		answer, err := t.ClientOf(leader).Put(ctx, t.Partitions[0]+"after", strings.Repeat("v", bulkValueBytes))
+		if err == nil {
+			_, err = t.ClientOf(leader).Compact(ctx, answer.Header.Revision)
+		}
+		return err
+	})
+	t.Eventually(func() error {
+		if metric(t, victim[0], "caught_up") == 0 {
+			return fmt.Errorf("%v has not caught up", victim)
+		}
+		return nil
+	})
+	t.ReadBack(victim)
+	t.Abandon()
+}
+
 // StandbyFullOfDeadValues starts over with a quota that has room for the records, but not also for
 // the values that died while it was away. It needs Small.
 func StandbyFullOfDeadValues(t *trial.Trial) {

@@ -331,6 +331,7 @@ impl Keeper {
         let may_take_over = matches!(message, Message::TakeOver(it) if self.is_in_force(it, now))
             && !self.retired
             && self.may_lead();
+        let declines_values = self.declines_values(now);
         match (message, &mut self.term) {
             (Message::Heartbeat(heartbeat), _) => self.handle_heartbeat(from, *heartbeat, now),
             (Message::Submit { ballot, writes, audience }, Some(term))
@@ -367,7 +368,10 @@ impl Keeper {
             (Message::AskReadIndex { ask }, Some(term)) => term.handle_ask(from, ask),
             (Message::ReadIndex(point), _) => self.reads.handle_read_index(point),
             (Message::Follow(follow), _) => self.followers.handle_follow(from, follow, now),
-            (Message::Feed(feed), None) => {
+            (Message::Feed(mut feed), None) => {
+                if declines_values {
+                    feed.entries.iter_mut().for_each(|entry| entry.values = Default::default());
+                }
                 self.subscription.handle_feed(from, feed, &mut self.log, now, &mut self.out);
             }
             (Message::Fed { subscription, end }, None) => {
@@ -375,8 +379,9 @@ impl Keeper {
             }
             (Message::Append(append), term) => {
                 let (log, settings) = (&mut self.log, &self.settings);
+                let may_join = term.is_none() && !declines_values;
                 if let Some(reply) =
-                    self.copies.handle_append(from, append, term.is_none(), log, settings)
+                    self.copies.handle_append(from, append, may_join, log, settings)
                 {
                     self.out.send(from, Message::Appended(reply));
                 }
@@ -529,6 +534,7 @@ impl Keeper {
         let answering = quorums.acceptor_ids().filter(|&id| self.election.is_answering(id, now));
         let (answering, rank) = (AcceptorSet::from_iter(answering), self.members.rank());
         let is_cut_off = answering.is_empty();
+        let declines_values = self.declines_values(now);
         let Self { log, peers, settings, out, .. } = self;
         let writes = self.writes.poll(serving, log, settings, now, out);
         let batch = serving.map(|(leader, ballot)| Batch { leader, ballot, writes });
@@ -572,11 +578,22 @@ impl Keeper {
         self.copies.report_sync(log, out);
         self.followers.poll(log, &self.catch_up_rate, settings, now, out);
         self.subscription.poll(log, peers, settings, now, out);
-        self.value_fetcher.poll(log, peers, &self.catch_up_rate, settings, now, out);
+        if !declines_values {
+            self.value_fetcher.poll(log, peers, &self.catch_up_rate, settings, now, out);
+        }
         self.need_fetcher.poll(log.reader().demand(), peers, settings, now, out);
         self.value_server.poll(log, now, out);
         log.poll(&settings.machine, now, out);
         self.announce(now);
+    }
+
+    /// A standby that is beyond its quota takes only headers, which bring the deletes that make room.
+    /// It takes all values again once it may be needed: when no other keeper has both them and room.
+    fn declines_values(&self, now: Duration) -> bool {
+        self.term.is_none()
+            && self.settings.store.quota_bytes.is_some()
+            && self.log.reader().is_beyond_quota(self.log.backlog_bytes())
+            && self.peers.others(now).any(|(_, it)| !it.lacks_values && !it.low_on_space)
     }
 
     fn announce(&mut self, now: Duration) {

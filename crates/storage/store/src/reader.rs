@@ -244,6 +244,13 @@ impl Reader {
         self.shared.space.lock().last_bytes >= waiting + bytes + bytes / 4
     }
 
+    /// Whether the disk's logs would take more than the quota and the reserve together, after so
+    /// many bytes of entries that are yet to be applied.
+    pub fn is_beyond_quota(&self, coming_bytes: usize) -> bool {
+        let waiting = self.shared.entries.unwritten_bytes() + coming_bytes as u64;
+        self.shared.space.lock().quota_left_bytes.is_none_or(|left| left < waiting)
+    }
+
     /// Whether it should be given no more entries or values, for lack of space. What it has been
     /// given counts: until that is written, no checkpoint covers it, and no trim gets past it.
     pub fn is_full(&self) -> bool {

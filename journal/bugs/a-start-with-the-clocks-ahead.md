@@ -15,3 +15,6 @@ The list follows the row's former fields. A leader of 0.2.0 ignores it and drops
 
 **Cost.** After an outage of all keepers that lasts over 3/64 of `history_age`, deleted records stay readable for longer: by that outage, and by one age at most. A Compact or `erase` ends that.
 This widens [OP11](clock-ahead.md#what-is-still-open), which took a wrong clock as well. No rule can get both right, and erasing cannot be undone.
+
+**Considered for OP11, and not built.** Each keeper could note its machine's boot id and boot clock every second, and so measure an outage after which the machine did not reboot. After a power cut nothing can.
+But a keeper that had been down for longer than the others would vouch for time in which they served, and a wrong clock would then erase history again. It needs a further rule for that, and gains only an earlier expiry.

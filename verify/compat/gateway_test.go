@@ -217,6 +217,22 @@ func TestARenewalThatFailsHasItsErrorsStatus(t *testing.T) {
 	}
 }
 
+func TestAJSONCallEndsAtItsGrpcTimeout(t *testing.T) {
+	c := cluster.ForTest(t, cluster.Options{})
+	_, err := connect(t, c, c.Keepers()[0]).Get(bounded(t), "k")
+	must(t, err)
+	gateway := gatewayOf(t, c, "client", false)
+	if status, text := gateway.ask(t, "POST /v3/lock/lock", `{"name": "bA=="}`); status != 200 {
+		t.Fatalf("a free lock got %d %s", status, text)
+	}
+	if status, text := gateway.ask(t, "POST /v3/lock/lock", `{"name": "bA=="}`, "Grpc-Timeout: 200m"); status != 504 {
+		t.Errorf("a lock that is held got %d %s", status, text)
+	}
+	if _, text := gateway.ask(t, "POST /v3/watch", `{"create_request": {"key": "aw=="}}`, "Grpc-Timeout: 1S"); !strings.Contains(text, "deadline exceeded") {
+		t.Error("a watch got", text)
+	}
+}
+
 // RV8
 func TestEveryKeeperListsTheAlarmWhenAcceptorsAreFull(t *testing.T) {
 	c := cluster.ForTest(t, cluster.Options{})

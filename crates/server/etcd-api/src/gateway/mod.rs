@@ -17,7 +17,7 @@ use http::header::{CONTENT_LENGTH, CONTENT_TYPE, ORIGIN};
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, Response, StatusCode};
 use serde_json::{Value, json};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 use tonic::{Code, Status};
 
 use crate::cluster::ETCD_RELEASE;
@@ -126,6 +126,7 @@ impl Gateway {
         headers: &HeaderMap,
         json: Bytes,
     ) -> Result<Answer, Status> {
+        let deadline = crate::grpc::deadline(headers);
         let requests = self.convert(json, |json| method.requests(&json)).await?;
         let gateway = self.clone();
         let to_json = move |(message, mut room): (Bytes, Grant)| {
@@ -137,8 +138,8 @@ impl Gateway {
                 Ok(holding(json, room))
             }
         };
-        let responses =
-            self.call(method, metadata(headers), requests).await?.and_then(to_json).fuse().boxed();
+        let responses = within(deadline, self.call(method, metadata(headers), requests)).await??;
+        let responses = all_within(deadline, responses.and_then(to_json).boxed()).fuse().boxed();
         if !method.is_stream {
             let json = only(responses).await?;
             return Ok(whole(StatusCode::OK, "application/json", json));
@@ -199,6 +200,22 @@ async fn only<T>(responses: impl Stream<Item = Result<T, Status>>) -> Result<T, 
     responses.try_collect::<Vec<_>>().await?.pop().ok_or_else(crate::errors::unknown_outcome)
 }
 
+/// A client of gRPC gives up its call by itself. For one of JSON the gateway does, as etcd's does.
+async fn within<T>(deadline: Option<Instant>, step: impl Future<Output = T>) -> Result<T, Status> {
+    let Some(deadline) = deadline else { return Ok(step.await) };
+    let outcome = timeout_at(deadline, step).await;
+    outcome.map_err(|_| Status::deadline_exceeded("context deadline exceeded"))
+}
+
+fn all_within(
+    deadline: Option<Instant>,
+    responses: BoxStream<'static, Result<Bytes, Status>>,
+) -> impl Stream<Item = Result<Bytes, Status>> {
+    stream::try_unfold(responses, move |mut rest| async move {
+        Ok(within(deadline, rest.try_next()).await??.map(|next| (next, rest)))
+    })
+}
+
 /// Ours, with or without the prefix that etcd's gateway wants.
 fn metadata(headers: &HeaderMap) -> HeaderMap {
     let ours = headers.iter().filter_map(|(name, value)| {
@@ -232,6 +249,7 @@ fn http_status(code: Code) -> StatusCode {
         Code::AlreadyExists | Code::Aborted => StatusCode::CONFLICT,
         Code::ResourceExhausted => StatusCode::TOO_MANY_REQUESTS,
         Code::Unimplemented => StatusCode::NOT_IMPLEMENTED,
+        Code::DeadlineExceeded => StatusCode::GATEWAY_TIMEOUT,
         Code::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
         _ => StatusCode::INTERNAL_SERVER_ERROR,
     }

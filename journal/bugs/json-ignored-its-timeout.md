@@ -1,0 +1,11 @@
+# A JSON call ignored `Grpc-Timeout`
+
+**Who found it.** An independent check of the clients, as a lead.
+
+**How it showed.** A Lock or a watch with that header went on past it. etcd's gateway ends them.
+
+**Cause.** With gRPC the client gives up by itself, so nothing in a keeper ended a call at its deadline.
+
+**Fix.** The gateway gives the call up, with HTTP's 504 or a last line. A write's outcome is then unknown.
+
+**Test.** `TestAJSONCallEndsAtItsGrpcTimeout`.

@@ -1,4 +1,8 @@
 import io.etcd.jetcd.ByteSequence;
+import io.etcd.jetcd.lease.LeaseKeepAliveResponse;
+import io.etcd.jetcd.support.Observers;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 public class Feed {
   public static void main(String[] arguments) {
@@ -7,6 +11,9 @@ public class Feed {
       var key = ByteSequence.from(new byte[] {'k'});
       client.getKVClient().put(key, key).get();
       client.getLockClient().lock(key, 7).get();
+      var renewed = new CompletableFuture<LeaseKeepAliveResponse>();
+      client.getLeaseClient().keepAlive(7, Observers.observer(renewed::complete));
+      renewed.get(60, TimeUnit.SECONDS);
       var told =
           client.getKVClient().get(key).handle((answer, error) -> "" + error).get()
               + client.getElectionClient().leader(key).handle((answer, error) -> "" + error).get();

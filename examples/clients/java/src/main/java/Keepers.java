@@ -11,6 +11,8 @@ import io.grpc.ClientCall;
 import io.grpc.ClientInterceptor;
 import io.grpc.ClientStreamTracer;
 import io.grpc.Deadline;
+import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
+import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
@@ -20,6 +22,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -86,6 +89,9 @@ public class Keepers implements ClientInterceptor {
   @Override
   public <Q, A> ClientCall<Q, A> interceptCall(
       MethodDescriptor<Q, A> method, CallOptions options, Channel channel) {
+    if ("LeaseKeepAlive".equals(method.getBareMethodName())) {
+      return new Renewals<>(channel.newCall(method, options));
+    }
     if (method.getType() != MethodDescriptor.MethodType.UNARY) {
       return channel.newCall(method, options);
     }
@@ -94,6 +100,42 @@ public class Keepers implements ClientInterceptor {
     var ours = options.withStreamTracerFactory(new Token());
     return new Once<>(
         deadline -> channel.newCall(method, waits ? ours : ours.withDeadline(deadline)), waits);
+  }
+
+  /** Ends a call whose renewals go unanswered. The library then makes another, at the next keeper. */
+  static class Renewals<Q, A> extends SimpleForwardingClientCall<Q, A> {
+    final AtomicLong answers = new AtomicLong();
+
+    Renewals(ClientCall<Q, A> call) {
+      super(call);
+    }
+
+    @Override
+    public void start(Listener<A> caller, Metadata headers) {
+      var counting =
+          new SimpleForwardingClientCallListener<A>(caller) {
+            @Override
+            public void onMessage(A answer) {
+              answers.incrementAndGet();
+              super.onMessage(answer);
+            }
+          };
+      super.start(counting, headers);
+    }
+
+    @Override
+    public synchronized void sendMessage(Q renewal) {
+      long before = answers.get();
+      // The library gives up a lease whose first renewal takes 5 s, so another keeper must have time.
+      CompletableFuture.delayedExecutor(2500, MILLISECONDS).execute(() -> endUnlessAnswered(before));
+      super.sendMessage(renewal);
+    }
+
+    synchronized void endUnlessAnswered(long before) {
+      if (answers.get() == before) {
+        cancel("a renewal was not answered", null);
+      }
+    }
   }
 
   /** Gives a call an id, and sends it until it is answered. Keepers ignore the id of a read. */

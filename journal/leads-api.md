@@ -43,3 +43,8 @@ Independent checks ended their reports with leads that they had no time for. The
 | CL13: a long election cancels a watch if history is very short | It breaks no promise: W2 holds while history lasts, and the error is true. |
 | W2 and W6 | Weighed again, and no new way was found. Each has its proof: [W2](bugs/resumed-at-a-compacted-delete.md), [W6](bugs/created-below-a-write.md#why-both-cannot-hold). |
 | What is left of K155 | A15 names it. A write whose leader is silent has no outcome to tell, and the process must [end in five seconds](bugs/a-stop-that-looked-like-an-overload.md#what-is-still-open). |
+| JSON ignores `Grpc-Timeout` | Reproduced, and [fixed](bugs/json-ignored-its-timeout.md). |
+| The Java example loses leases of 15 s at a frozen keeper | [Fixed](bugs/java-renewals-at-a-frozen-keeper.md). |
+| The proxy's cache gives erased records to `serializable` reads | True by reading: it asks no keeper, and only a write through it drops an answer. No keeper can reach that cache, so the manual lists it among what is not erased. It was not run. |
+| A watch through the proxy fails with `no leader` in an outage | By reading, that is the proxy's own read, by which it checks a new watch's rights. The client is told. It was not run. |
+| A Revoke at another keeper times out in a failover | True by reading, and [open](bugs/forwarded-writes-in-doubt.md#a-revoke). It was not run. |

@@ -15,3 +15,8 @@
 | Receipts for keepers without a seat, and a question to the new leader | It is the right way, and a change of the protocol and of the batch's format. |
 
 **Test.** `TestAFailoverFailsNoWriteAtAKeeperWithoutASeat` is expected to fail.
+
+## A Revoke
+
+By reading, a Revoke that was committing is left in doubt at a standby too. Its client's response is short, but the leader's reply names the deleted keys and the caller for the audit trail, and a receipt keeps only 64 bytes.
+Sending it again without an id could revoke a later lease with that number. No fix was tried, and it has no test of its own.

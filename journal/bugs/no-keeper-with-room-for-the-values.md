@@ -1,11 +1,15 @@
-# K144: no keeper has room for the values (open)
+# K144: no keeper had room for the values
 
 **Who found it.** An independent check of the known limits.
 
-**How it shows.** The keepers lose their folders, and come back on disks that are too small. The shard serves nothing until one is enlarged. Nothing is lost.
+**How it showed.** The keepers lost their folders, and came back on disks that were too small. The shard served nothing until one was enlarged. Nothing was lost.
 
-**Cause.** `Reader::can_serve` demands room for all that is lacking, since [a refill that fills the disk costs the history](../serve-first.md#what-we-got-wrong).
+**Cause.** A leader served only with room for all that it lacked, since [a refill that fills the disk costs the history](../serve-first.md#what-we-got-wrong).
 
-**Why it is open.** No fix was tried. The refill would have to stop above the reserve, and such a leader must still give way to a keeper with room. That changes the ranking, and a story that pins the present rule.
+**Fix.** A refill that cannot end now stops well above the reserve, at any keeper (`Reader::refill_bytes_max`). So a leader serves once it has every row, and fetches the values that are read from the acceptors.
+It refuses puts and shows `low on space`, but drops no history. Its score is as before, so it still gives way to a keeper with room. A larger disk ends the state, as do deletes and a Compact.
 
-**Test.** `a_leader_with_no_room_for_its_values_serves_if_no_keeper_has_more`, in the simulator, is expected to fail.
+**Tests.** `a_leader_with_no_room_for_its_values_serves_if_no_keeper_has_more` and `deleting_records_makes_room_for_the_values_that_keepers_lack` in the simulator, and `TestALeaderWithNoRoomThatIsCutOffIsReplaced` on real processes.
+Two scripts that pinned "nothing is served" now require reads, and then puts. Two scenarios waited for a refill to reach the reserve, and now wait for the new limit.
+
+**Cost.** Until there is room, the acceptors that are asked learn which values are read, as in any refill. Such a leader cannot backfill an acceptor with values that it does not hold.

@@ -17,6 +17,9 @@ import (
 	"blindlog/verify/trial"
 )
 
+// A refill that does not fit stops at 1.25 times the reserve, which is half of a small disk.
+const refilledFreeBytes = smallDisk * 3 / 4
+
 // All keepers lose their folders. The first to be back has a disk that is too small for the values,
 // and only a leader can rebuild them from the acceptors.
 func TestALeaderWithNoRoomForItsValuesGivesWay(t *testing.T) {
@@ -45,7 +48,7 @@ func TestALeaderWithNoRoomForItsValuesGivesWay(t *testing.T) {
 	})
 }
 
-// No keeper has room for the values. Two get larger disks and restart, but cannot hear the leader.
+// No keeper has room for the values, and reads are served (K144). Two get larger disks and restart, but cannot hear the leader.
 func TestALeaderWithNoRoomThatIsCutOffIsReplaced(t *testing.T) {
 	t.Parallel()
 	disks := mountSmallDisks(t, 3)
@@ -58,11 +61,18 @@ func TestALeaderWithNoRoomThatIsCutOffIsReplaced(t *testing.T) {
 		}
 		t.Revive(t.Keepers())
 		t.Eventually(func() error {
-			if slices.ContainsFunc(t.Keepers(), func(it *cluster.Node) bool { return crampedFreeBytes(t, it) > smallDisk/4 }) {
+			if slices.ContainsFunc(t.Keepers(), func(it *cluster.Node) bool { return crampedFreeBytes(t, it) > refilledFreeBytes }) {
 				return errors.New("the disks are not full yet")
 			}
 			return nil
 		})
+		for _, keeper := range t.Keepers() {
+			t.Eventually(func() error {
+				got, err := t.ClientOf(keeper).Get(context.Background(), t.Partitions[0]+"archive/63")
+				t.Require(err != nil || len(got.Kvs) == 1 && string(got.Kvs[0].Value) == string(make([]byte, 1<<20)), "the last value is wrong")
+				return err
+			})
+		}
 		// The one that campaigned last leads.
 		time.Sleep(3 * time.Second)
 		cramped := cluster.Nodes{slices.MaxFunc(t.Keepers(), func(a, b *cluster.Node) int {
@@ -98,11 +108,12 @@ func TestARefillingStandbyWithSlowReadsDoesNotFillItsDisk(t *testing.T) {
 		least, lowAt := int64(smallDisk), time.Now()
 		for deadline := lowAt.Add(cluster.Patience); time.Since(lowAt) < 3*time.Second; time.Sleep(time.Millisecond) {
 			t.Require(time.Now().Before(deadline), "the standby does not refill")
-			if least = min(least, crampedFreeBytes(t, standby[0])); least > smallDisk/4 {
+			if least = min(least, crampedFreeBytes(t, standby[0])); least > refilledFreeBytes {
 				lowAt = time.Now()
 			}
 		}
 		fmt.Println("the standby had at least", least, "bytes free")
+		t.Require(least > smallDisk/4, "the refill took half of the reserve")
 		t.Require(lastLogLine(standby[0], "the disk is full") == "", "a write found the disk full")
 		cure()
 		crampedGrow(t, standby)

@@ -96,12 +96,16 @@ impl Reader {
         state.has_all_rows() && !state.lacks_values
     }
 
-    /// Whether it has all rows, and room for the values that it lacks. Without that room a leader's
-    /// refill would take the last of its disk, and the shortage would cost the history.
-    pub fn can_serve(&self) -> bool {
+    /// Whether it has all rows, and no room for all the values that it lacks.
+    pub fn lacks_room_for_values(&self) -> bool {
         let held_bytes = self.shared.entries.values.files.bytes_on_disk();
         let lacking_bytes = self.shared.state().mark.totals.value_bytes.saturating_sub(held_bytes);
-        self.is_whole() || self.has_all_rows() && self.can_take_values(lacking_bytes)
+        self.has_all_rows() && !self.is_whole() && !self.can_take_values(lacking_bytes)
+    }
+
+    /// A refill that cannot end stops well above the reserve, since a shortage would cost the history.
+    pub fn refill_bytes_max(&self) -> u64 {
+        if self.lacks_room_for_values() { self.ample_bytes() } else { u64::MAX }
     }
 
     /// Whether the index was made from the log since the opening, or has passed the census.

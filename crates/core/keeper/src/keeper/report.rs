@@ -83,6 +83,7 @@ impl Keeper {
 
     pub(super) fn is_low_on_space(&self) -> bool {
         self.log.reader().usage().low_on_space
+            || self.log.reader().lacks_room_for_values()
             || self.term.as_ref().is_some_and(|term| term.leader().is_low_on_space())
     }
 
@@ -178,9 +179,6 @@ impl Keeper {
                  neither rebuild it nor rule that out"
             ),
             None if term.is_recovering() => "the log to be rebuilt from the acceptors".into(),
-            None if !term.lead().serving && self.log.reader().has_all_rows() && !self.log.reader().can_serve() => {
-                "room for the values that it lacks".into()
-            }
             None if !term.leader().has_quorum() => format!("{} voting acceptors", quorums.accept()),
             None if !term.lead().serving => "the recovered slots to commit".into(),
             None => return None,

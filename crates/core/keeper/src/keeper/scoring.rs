@@ -157,7 +157,7 @@ impl Keeper {
         Ability {
             works: !self.probe.is_hung() && !is_cramped,
             has_votes: has_quorum(false),
-            takes_reads: reader.can_serve(),
+            takes_reads: reader.has_all_rows() && !reader.lacks_room_for_values(),
             is_current: behind <= self.settings.tuning.window_slots as u64
                 && !self.log.is_loading(&self.settings.machine),
             is_whole,

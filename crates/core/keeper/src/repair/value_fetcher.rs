@@ -84,7 +84,7 @@ impl ValueFetcher {
             && reader.supply_backlog_bytes() <= settings.tuning.window_bytes / 2;
         // Only half, since values take more room in their files, and a page may be one value over.
         let room_bytes = reader.usage().room.bytes.saturating_sub(waiting_bytes as u64).div_ceil(2);
-        let room_bytes = room_bytes.min(reader.bytes_to_bound());
+        let room_bytes = room_bytes.min(reader.bytes_to_bound()).min(reader.refill_bytes_max() / 2);
         let bytes_max = room_bytes.min(settings.tuning.window_bytes as u64) as usize;
         let plan =
             Plan { threshold: 1, bytes_max: if may_ask { bytes_max } else { 0 }, timing, now };
@@ -147,6 +147,14 @@ impl ValueFetcher {
 
     fn hand_over(&mut self, mut values: Vec<Value>, log: &Log, timing: Timing, now: Duration) {
         values.append(&mut self.pull.take_values());
+        // Values may be far larger than their pages were planned for. The last may exceed the limit,
+        // or it would be asked for again and again.
+        let mut left = log.reader().refill_bytes_max();
+        values.retain(|it| {
+            let fits = left > 0;
+            left = left.saturating_sub(it.weight() as u64);
+            fits
+        });
         let bytes = values.iter().map(|it| it.weight() as u64).sum();
         // Entries, or another shard, may have taken the room since. The values then stay missing.
         if bytes == 0 || log.reader().can_take_values(bytes) {

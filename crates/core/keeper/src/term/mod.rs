@@ -370,7 +370,7 @@ impl Term {
         }
         if matches!(self.stage, Stage::Settling)
             && cx.log.applied() == cx.log.end()
-            && cx.log.reader().can_serve()
+            && cx.log.reader().has_all_rows()
         {
             tracing::info!(ballot = %self.leader.ballot(), slot = %cx.log.end(), "leading");
             let proposer = Box::new(Proposer::new(cx));

@@ -73,7 +73,9 @@ impl Shortage {
         self.passing_at = usage.is_any_passing.then_some(now).or(self.passing_at);
         if !leader.is_low_on_space() && !usage.low_on_space {
             (self.spell, self.since) = (None, None);
-            return Verdict::default();
+            // A disk that is too small for the values it lacks takes no more, and costs no history.
+            let stops_puts = cx.log.reader().lacks_room_for_values();
+            return Verdict { stops_puts, ..Verdict::default() };
         }
         // What a pass has trimmed leaves the disks some time after it.
         let is_passing = self.passing_at.is_some_and(|at| now - at < WAIT_FOR_ROOM_MAX);

@@ -295,6 +295,7 @@ impl Sweep {
             let value_bytes = self.next_page.iter().map(|it| u64::from(it.len)).sum::<u64>();
             coming_bytes += value_bytes;
             let fits = bytes > 0 && reader.can_take_values(coming_bytes);
+            let fits = fits && coming_bytes <= reader.refill_bytes_max();
             fits.then(|| {
                 pace.spend(value_bytes as usize, cx.catch_up_rate);
                 (std::mem::take(&mut self.next_page), bytes)

@@ -26,6 +26,8 @@ const SLOW_PASS: u64 = 3000;
 
 /// Nothing is ever put here, so deleting it only takes a slot.
 const ABSENT_KEY: u8 = 150;
+/// It follows those that [`with_new_keepers`] puts.
+const NEW_KEY: u8 = 120;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Small {
@@ -327,20 +329,39 @@ fn the_lead_does_not_go_round_when_no_keeper_has_room_for_its_values() {
     story.wait(20_000 * MS);
     let ballot = story.last_ballot();
     story.wait(30_000 * MS);
-    assert_eq!((story.last_ballot(), story.is_served()), (ballot, false));
+    assert_eq!((story.last_ballot(), story.is_served()), (ballot, true));
     let grown = usize::from((story.leader().0 + 1) % 3);
     story.world.keepers[grown].machine.disk.set_capacity(1 << 20);
     story.wait(10_000 * MS);
-    assert!(story.is_served());
+    assert!(story.is_served() && story.takes_puts());
 }
 
-/// K144. It could fetch each value that is read from the acceptors.
+/// K144. It fetches each value that is read from the acceptors.
 #[test]
-#[should_panic(expected = "nothing is served")]
 fn a_leader_with_no_room_for_its_values_serves_if_no_keeper_has_more() {
     let mut story = with_new_keepers([CRAMPED_BYTES; 3], 100);
     story.wait(20_000 * MS);
     assert!(story.is_served(), "nothing is served");
+    assert!(is_low(&mut story.world) && !story.takes_puts());
+    story.delete(2..4);
+    story.wait(70_000 * MS);
+    assert!(story.world.keepers.iter().all(|it| !it.usage().unwrap().low_on_space));
+    story.require_reads_after_a_failover();
+
+    story.world.keepers.iter().for_each(|it| it.machine.disk.set_capacity(1 << 20));
+    story.require_puts_to_resume(NEW_KEY);
+    story.wait(10_000 * MS);
+    assert!(story.oldest_revision() <= 1, "the refill has cost history");
+}
+
+#[test]
+fn deleting_records_makes_room_for_the_values_that_keepers_lack() {
+    let mut story = with_new_keepers([CRAMPED_BYTES; 3], 100);
+    story.wait(20_000 * MS);
+    story.delete(2..90);
+    let revision = story.world.cx.oracle.history.latest().revision();
+    story.send(Operation::Compact { revision });
+    story.require_puts_to_resume(NEW_KEY);
 }
 
 /// The values come with the log that it recovers, and it cannot write them.
@@ -382,10 +403,10 @@ fn the_lead_does_not_go_round_when_keepers_with_no_room_cannot_hear_each_other()
     story.wait(60_000 * MS);
     let ballot = story.last_ballot();
     story.wait(90_000 * MS);
-    assert_eq!((story.last_ballot(), story.is_served()), (ballot, false));
+    assert_eq!((story.last_ballot(), story.is_served()), (ballot, true));
     story.world.keepers.iter().for_each(|it| it.machine.disk.set_capacity(1 << 20));
     story.wait(15_000 * MS);
-    assert!(story.is_served());
+    assert!(story.is_served() && story.takes_puts());
 }
 
 /// Someone else fills its disk just as an entry arrives. It lacks no value, and is not behind.
@@ -592,6 +613,12 @@ impl Story {
         self.world.call(leader, false);
         self.wait(1000 * MS);
         self.world.keepers[leader].served[1] >= since
+    }
+
+    fn takes_puts(&mut self) -> bool {
+        self.send(Operation::Put { key: NEW_KEY, bytes: RECORD_BYTES });
+        self.wait(1000 * MS);
+        self.has_record(NEW_KEY)
     }
 
     fn has_record(&self, key: u8) -> bool {

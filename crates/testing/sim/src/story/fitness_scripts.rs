@@ -415,10 +415,10 @@ fn a_leader_whose_fifth_acceptor_is_full_is_replaced() {
     story.put(0);
     let lost = [acceptor(6), acceptor(7)];
     story.part_until(Node::Keeper(leader), &lost, NEVER);
-    // What it frees is taken too. Else it is full or not by where its files happen to end.
+    // What it frees is taken too. Up to half of its reserve of 8,000 counts as free while it copies a file.
     for _ in 0..40 {
         story.wait(SECOND / 10);
-        story.world.machine(acceptor(5)).0.fill_disk(7000);
+        story.world.machine(acceptor(5)).0.fill_disk(3900);
     }
     assert_ne!(story.leader(), leader);
     story.require_service_beside(leader, &lost);

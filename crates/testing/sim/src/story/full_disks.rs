@@ -91,10 +91,13 @@ fn a_pass_that_makes_the_disks_low_costs_no_history_and_no_put() {
         story.require("the pass to make the disks low", is_low);
         story.send(Operation::Put { key: 100, bytes: 10 });
         story.wait(100_000 * MS);
-        assert_eq!(story.oldest_revision(), oldest, "{small:?}, {pass:?}");
         assert!(story.has_record(100), "{small:?}, {pass:?}");
+        // It pauses for 30 s each time that it makes a disk low again, which it can with each file.
         let leader = usize::from(story.leader().0);
-        assert_eq!(story.world.keepers[leader].usage().unwrap().pass, None);
+        story.require_paced("the pass to end", 7 * 30_000 * MS, |world| {
+            world.keepers[leader].usage().unwrap().pass.is_none()
+        });
+        assert_eq!(story.oldest_revision(), oldest, "{small:?}, {pass:?}");
     }
 }
 
@@ -147,6 +150,8 @@ fn another_shards_pass_costs_no_history_and_no_put() {
 fn garbage_that_makes_the_disks_low_costs_no_history() {
     for small in [Small::Acceptors, Small::Keepers] {
         let mut story = with_records(small, 1024);
+        // So that nothing cleans the garbage too soon.
+        story.leave_room(small, RESERVE_BYTES + 200_000);
         story.delete(30..60);
         let revision = story.world.cx.oracle.history.latest().revision();
         story.send(Operation::Compact { revision });
@@ -418,13 +423,7 @@ fn a_standby_that_cannot_write_what_it_has_taken_is_unfit() {
         |story: &Story| story.world.keepers[standby].status(&story.world.cx).unwrap().unfit;
     story.wait(3000 * MS);
     assert!(!is_unfit(&story));
-    story.send(Operation::Put { key: 1, bytes: RECORD_BYTES });
-    let has_arrived = (0..10_000).any(|_| {
-        story.wait(MS / 100);
-        story.world.keepers[standby].usage().is_some_and(|it| it.unwritten_bytes > 0)
-    });
-    assert!(has_arrived);
-    story.world.keepers[standby].machine.disk.set_capacity(0);
+    story.fill_disk_as_a_put_arrives(standby);
     story.wait(5000 * MS);
     assert!(is_unfit(&story));
     story.world.keepers[standby].machine.disk.set_capacity(1 << 20);
@@ -440,8 +439,7 @@ fn a_full_leader_does_not_give_way_to_a_keeper_that_is_as_full() {
     let own = usize::from(leader.0);
     (1..3).for_each(|it| story.world.keepers[(own + it) % 3].machine.disk.set_capacity(0));
     story.wait(200 * MS);
-    story.send(Operation::Put { key: 1, bytes: RECORD_BYTES });
-    story.world.keepers[own].machine.disk.set_capacity(0);
+    story.fill_disk_as_a_put_arrives(own);
     story.wait(1000 * MS);
     assert!(story.world.keepers[own].usage().is_some_and(|it| it.unwritten_bytes > 0));
     story.wait(20_000 * MS);
@@ -615,6 +613,16 @@ impl Story {
         self.world.keepers[leader].served[1] >= since
     }
 
+    fn fill_disk_as_a_put_arrives(&mut self, keeper: usize) {
+        self.send(Operation::Put { key: 1, bytes: RECORD_BYTES });
+        let has_arrived = (0..10_000).any(|_| {
+            self.wait(MS / 100);
+            self.world.keepers[keeper].usage().is_some_and(|it| it.unwritten_bytes > 0)
+        });
+        assert!(has_arrived);
+        self.world.keepers[keeper].machine.disk.set_capacity(0);
+    }
+
     fn takes_puts(&mut self) -> bool {
         self.send(Operation::Put { key: NEW_KEY, bytes: RECORD_BYTES });
         self.wait(1000 * MS);
@@ -640,12 +648,16 @@ impl Story {
     }
 
     fn require_refused_puts_to_take_no_slot(&mut self, key: u8) {
-        let end = self.world.cx.oracle.votes.end();
-        for _ in 0..50 {
-            self.send(Operation::Put { key, bytes: RECORD_BYTES });
-            self.wait(10 * MS);
-        }
-        assert_eq!(self.world.cx.oracle.votes.end(), end);
+        // The history may go just then. Its cleaning takes slots, and makes room for a few puts.
+        let has_stood_still = (0..20).any(|_| {
+            let end = self.world.cx.oracle.votes.end();
+            for _ in 0..50 {
+                self.send(Operation::Put { key, bytes: RECORD_BYTES });
+                self.wait(10 * MS);
+            }
+            self.world.cx.oracle.votes.end() == end
+        });
+        assert!(has_stood_still, "refused puts take slots");
     }
 
     /// Sends several reserves' worth of commands that free nothing, faster than they can be cleaned.

@@ -335,9 +335,12 @@ fn a_keeper_that_is_far_behind_does_not_keep_a_slower_one_from_its_turn() {
 
     story.world.keepers[leader].machine.clock.rate = 700;
     story.world.keepers[1 - leader].machine.clock.rate = 1400;
+    // Otherwise it may catch up first, and is then as good.
+    story.world.cx.network.feed_lag = 2000 * MS;
     [ahead, behind].into_iter().for_each(|node| story.world.start(node));
     story.require("a campaign", |world| world.keepers.iter().any(|it| it.ballot().is_some()));
     assert!(story.world.keepers[1 - leader].ballot().is_none(), "the one behind campaigned");
+    story.world.cx.network.feed_lag = Duration::ZERO;
     story.require_service("both keepers have restarted");
 }
 

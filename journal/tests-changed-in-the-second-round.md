@@ -88,6 +88,7 @@ One new test that passes has a way out: `TestAFollowerThatIsStoppedInALaterCopyC
 
 ## What was done about it
 
+- The four scripts have their wrong clocks again, and the follower's case is staged again if its five seconds run out.
 - A30 is withdrawn openly: in the README, the changelog and the list of promises. `never-race` still fails the new bounds.
 - The test of a Lock that is given up tries until the cut catches it. The test of a drain has its renewed lease again, that of locks' ids runs with two shards too, and `TestNoDiskYields…` erases three times. Nobody else has read those four changes.
 - The manual says that reads pass a stalled delete only after `upgrade`. What is left of TB2 and K135 is in the known issues.

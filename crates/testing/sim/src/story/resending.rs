@@ -119,7 +119,7 @@ fn a_write_that_was_lost_on_its_way_to_a_living_leader_is_soon_given_up() {
         let news = Input::KeeperLink { to: leader, is_up };
         story.world.keepers[usize::from(standby.0)].deliver(news, &mut story.world.cx);
     }
-    story.wait(1000 * MS);
+    story.wait(story.true_time(standby, 1000 * MS));
     assert_eq!(story.host(standby).clients_waiting(), 0);
 }
 

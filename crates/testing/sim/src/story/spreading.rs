@@ -55,8 +55,9 @@ fn the_leader_supplies_what_a_keeper_could_not_deliver() {
 #[test]
 fn a_keeper_whose_pieces_come_late_leaves_them_to_the_leader() {
     let (mut story, keepers) = busy(Seating::Fixed);
-    story.world.cx.network.spread_lag = 40 * MS;
-    story.save_at(&keepers[1..2], 2800 * MS);
+    // The leader times the pieces, and their sender how long they have been late.
+    story.world.cx.network.spread_lag = story.true_time(keepers[0], 40 * MS);
+    story.save_at(&keepers[1..2], story.true_time(keepers[1], 2800 * MS));
     let before = story.world.cx.oracle.spread.pieces_sent;
     let fragments = story.save_at(&keepers[1..2], 1200 * MS) * 7;
     let pieces = story.world.cx.oracle.spread.pieces_sent - before;

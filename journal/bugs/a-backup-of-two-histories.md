@@ -24,3 +24,9 @@ Counting a note for each entry was rejected: the cluster can be put back between
 **Tests.** `TestABackupKeepsNoValueOfALostHistoryThatIsCompactedAway`, and `another_backup_changes_neither_the_count_nor_the_end_of_this_one`. The first replaces an expected failure that demanded a refusal.
 
 **Cost.** Under load a follower reads its landmark again every two seconds. A difference stores up to two seconds of values twice, and before `upgrade` all values.
+
+## What is still open
+
+An independent check found that this fix made every run before `upgrade` take a difference, and give up times, while a shard stayed compacted at its last revision (TR1). Nothing is ever proven there.
+So a backup whose notes are not counted goes on from such a revision, as it did (`TestACompactAtTheLastRevisionCostsAnOldClustersBackupNothing`). If that cluster was put back, and has come to just the same
+revision, the histories mix. `TestAnOldClusterIsNotTrustedJustAtItsCompactedRevision` is expected to fail.

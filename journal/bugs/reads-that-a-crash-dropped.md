@@ -12,6 +12,8 @@ The file gets each page's id before the page is sent, so a search drops a page t
 A run that ends with no call lost leaves a note of since when that has been so. Without that note, the next run's `audit_unbroken_since_seconds` begins anew, and the alert fires.
 A counter would not do: it starts at 1 after each crash, and a wiped keeper cannot know that it ran before. The monitoring does.
 
+An independent check moved a stopped keeper's folder with `cp`, which lost its unstored calls with no alert (TR3). A file that does not decrypt now raises it.
+
 **Tests.** `TestReadsAndDenialsOutliveACrashOfTheirKeeperWhichRaisesTheAlert`, and those in `spool.rs` and `unstored.rs`.
 
 **Cost.** Each read waits for another thread's `write`, which concurrent reads share. Unstored events take twice the memory, up to 16 MiB more, and the files up to an eighth of `reserve_bytes`.
@@ -19,6 +21,7 @@ A counter would not do: it starts at 1 after each crash, and a wiped keeper cann
 ## What is still open
 
 The file is not synced, and goes with its disk. `TestAReadIsInTheTrailThoughItsKeeperLosesItsDisk` is expected to fail. A power cut can also leave a file that lacks a page's id, whose calls are then stored twice.
+So does an image of the disk's blocks, which keeps the inode (TR4, from the same check): `an_image_of_the_blocks_brings_no_stored_call_back` is expected to fail.
 
 | rejected | why |
 |---|---|

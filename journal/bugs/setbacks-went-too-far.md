@@ -30,6 +30,8 @@ and just those times are given up. If only this machine's does, the keepers date
 
 **Test.** `the_end_was_ahead_only_if_two_clocks_and_the_uptime_say_so`, and those above. **Cost.** 35 bytes an entry.
 
+An independent check of that found that a run in a time namespace, whose uptime was 30 days more, gave up all times (TR2). The namespace's offsets now count as part of the boot id, and the uptime may gain 17 s a day.
+
 ## What is still open
 
 After a reboot, or on another machine, nothing tells how long ago the last run was. Its lead then shows only if it is longer than the pause, and only after `upgrade`.

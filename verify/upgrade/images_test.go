@@ -1,7 +1,6 @@
 package upgrade
 
 import (
-	"fmt"
 	"strings"
 	"syscall"
 	"testing"
@@ -9,11 +8,26 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-// BK21. Before `upgrade` no notes are counted, as in the two seconds between a follower's. The history
-// is compacted past the backup's revision, or just at it.
-func TestABackupKeepsNoValueOfALostHistoryThatIsCompactedAway(t *testing.T) {
-	for _, laterPuts := range []int{7, 0} {
-		t.Run(fmt.Sprint(laterPuts), func(t *testing.T) { backUpTwoHistories(t, laterPuts) })
+// BK21. Before `upgrade` no notes are counted, as in the two seconds between a follower's.
+func TestABackupKeepsNoValueOfALostHistoryThatIsCompactedAway(t *testing.T) { backUpTwoHistories(t, 7) }
+
+// Open bug BK21. The test above is its control.
+func TestAnOldClusterIsNotTrustedJustAtItsCompactedRevision(t *testing.T) { backUpTwoHistories(t, 0) }
+
+// TR1
+func TestACompactAtTheLastRevisionCostsAnOldClustersBackupNothing(t *testing.T) {
+	c := unpack(t, "testdata/695f1ae6/features.tar.xz")
+	c.serve(Nodes...)
+	client, err := c.Client("client", Keepers...)
+	c.must(err)
+	defer client.Close()
+	revision := c.do(client, clientv3.OpPut("ward/1/dose", "")).Put().Header.Revision
+	c.backUp()
+	_, err = client.Compact(c.Context(), revision)
+	c.must(err)
+	said, err := c.Site.Run(append([]string{"backup", "--config", c.Config()}, c.Backup("--to")...)...)
+	if c.must(err); strings.Contains(said, "difference") {
+		t.Error(said)
 	}
 }
 

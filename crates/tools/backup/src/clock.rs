@@ -17,6 +17,8 @@ pub const READINGS: usize = 9;
 const SKEW_MAX: Duration = Duration::from_millis(500);
 /// After a smaller step back, ticks just wait for the clocks.
 const SETBACK_MIN: Duration = Duration::from_secs(1);
+/// An uptime that nothing corrects may gain this part.
+const DRIFT_DIVISOR: u32 = 5000;
 /// Keepers date changes by the second, and right clocks differ a little.
 pub const DATE_ERROR_MAX: Duration = Duration::from_secs(2);
 
@@ -107,7 +109,9 @@ impl Clock {
 
     /// It is at least this late, unless the backup's end was dated by clocks that were ahead.
     pub fn expected(&self) -> Time {
-        self.end.lock().map_or(Time::default(), |it| it.date + it.ago + it.noted.elapsed())
+        self.end.lock().map_or(Time::default(), |it| {
+            it.date + (it.ago - it.ago / DRIFT_DIVISOR) + it.noted.elapsed()
+        })
     }
 
     /// By how much they were, if the clocks show that now.
@@ -208,6 +212,8 @@ mod tests {
             clock.lead_of_end().map(|it| (it + DAY / 2).as_secs() / DAY.as_secs())
         };
         assert_eq!(lead_with(DAY, own), None);
+        // TR2
+        assert_eq!(lead_with(DAY + Duration::from_secs(10), own), None);
         assert_eq!(lead_with(3 * DAY, own), Some(2));
         assert_eq!(lead_with(3 * DAY, own + 2 * DAY), None);
         assert!(clock.expected() > own + DAY);

@@ -60,7 +60,12 @@ impl Follower {
     /// Ends only by failing.
     pub async fn run(self, progress: Progress) -> Result<()> {
         let Progress { revision, dated, through, scan, next_page, .. } = progress;
-        self.source.check_evidence(revision, &self.lineages[self.shard].trusted).await?;
+        let lineage = &self.lineages[self.shard];
+        if revision > lineage.proven().max(1) {
+            self.source.check_kept(revision).await?;
+            lineage.trust_unless_counted(revision);
+            self.source.check_evidence(revision, &lineage.trusted).await?;
+        }
         let changes = spawn(self.clone().follow(revision, dated.max(through.next())));
         tokio::try_join!(
             changes,
@@ -125,6 +130,7 @@ impl Follower {
         let trusted = lineages[shard].trusted.clone();
         let changes = self.source.changes_in_stretches(landmark, trusted).map_ok(move |changes| {
             lineages[shard].landmark.lock().pass(&changes);
+            lineages[shard].trust_unless_counted(changes.last().map_or(0, |it| it.mod_revision));
             let (arrived, expected) = (clock.now().next(), clock.expected());
             Vec::from_iter(changes.into_iter().map(|change| {
                 let written = Time::default() + Duration::from_secs(change.written_before);

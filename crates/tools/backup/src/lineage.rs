@@ -97,6 +97,14 @@ impl Lineage {
         self.trusted.store(revision, SeqCst);
     }
 
+    /// The shard has all changes after `revision`. Before the upgrade no note is counted, so nothing could
+    /// ever prove that revision, and each run would take a difference once it is compacted.
+    pub fn trust_unless_counted(&self, revision: i64) {
+        if self.note_count.load(SeqCst) == 0 {
+            self.trusted.fetch_max(revision, SeqCst);
+        }
+    }
+
     /// Has the shard count `note`, which proves what has been followed. Returns as [`Self::ask`] does.
     pub async fn tell(&self, source: &Source, note: BackupNote) -> Result<Option<BackupNote>> {
         let (landmark, trusted) = (self.landmark.lock().clone(), self.trusted.load(SeqCst));

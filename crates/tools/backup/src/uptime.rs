@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::selection::fingerprint;
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Uptime {
     pub boot: u128,
@@ -13,10 +15,12 @@ pub struct Uptime {
 
 impl Uptime {
     pub fn now() -> Option<Self> {
-        let boot = first_word("/proc/sys/kernel/random/boot_id")?.replace('-', "");
+        let boot = first_word("/proc/sys/kernel/random/boot_id")?;
         let seconds = first_word("/proc/uptime")?.parse().ok()?;
+        // A time namespace has an uptime of its own, under the same boot id.
+        let offsets = fs::read("/proc/self/timens_offsets").unwrap_or_default();
         Some(Self {
-            boot: u128::from_str_radix(&boot, 16).ok()?,
+            boot: u128::from_be_bytes(fingerprint(&[boot.as_bytes(), &offsets].concat())),
             since_boot: Duration::try_from_secs_f64(seconds).ok()?,
         })
     }

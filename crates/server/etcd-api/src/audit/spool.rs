@@ -102,11 +102,13 @@ impl Writer {
     pub fn open(folder: PathBuf, keyring: Keyring, reserve_bytes: u64) -> Self {
         let mark = folder.join(UNBROKEN);
         let since = fs::read_to_string(&mark).ok().and_then(|it| it.parse().ok());
-        let since =
+        let mut since =
             since.filter(|_| fs::remove_file(mark).and_then(|()| folders::sync(&folder)).is_ok());
         let mut unstored = Unstored::default();
-        if let Ok(notes) = File::open(folder.join(UNSTORED)).and_then(|it| read(it, &keyring)) {
-            Note::all(&notes).for_each(|it| unstored.apply(it));
+        match File::open(folder.join(UNSTORED)).and_then(|it| read(it, &keyring)) {
+            Ok(notes) if !notes.is_empty() => Note::all(&notes).for_each(|it| unstored.apply(it)),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            _ => since = None,
         }
         // A run that had no calls leaves no trace.
         if unstored.sheets.values().all(|it| it.0 == Who::default()) {
@@ -260,6 +262,40 @@ mod tests {
         fs::copy(&path, folder.path().join("copy")).unwrap();
         fs::rename(folder.path().join("copy"), &path).unwrap();
         assert_eq!(Run::begin(&folder).calls(), 0);
+    }
+
+    /// TR3
+    #[test]
+    fn calls_that_a_copy_has_lost_break_the_record() {
+        let (folder, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        fs::write(folder.path().join(UNBROKEN), "7").unwrap();
+        let mut run = Run::begin(&folder);
+        run.call("Range");
+        run.end();
+        for name in [UNSTORED, UNBROKEN] {
+            fs::copy(folder.path().join(name), copy.path().join(name)).unwrap();
+        }
+        assert!(
+            Run::begin(&folder).1.unbroken_since == 7 && Run::begin(&copy).1.unbroken_since > 7
+        );
+    }
+
+    /// Open bug TR4. A hard link keeps the inode, as an image of the blocks does.
+    #[test]
+    #[should_panic(expected = "stored calls came back")]
+    fn an_image_of_the_blocks_brings_no_stored_call_back() {
+        let folder = tempfile::tempdir().unwrap();
+        let [path, image] = [UNSTORED, "image"].map(|it| folder.path().join(it));
+        let mut run = Run::begin(&folder);
+        run.call("Range");
+        fs::hard_link(&path, &image).unwrap();
+        let sheets = vec![run.0.take(0)[0].number];
+        run.0.notes().add(|_| Note::Sent { page: 1, sheets });
+        run.0.notes().add(|_| Note::Stored { page: 1 });
+        run.1.write(&run.0.notes().take().0);
+        assert_eq!(Run::begin(&folder).calls(), 0);
+        fs::rename(image, path).unwrap();
+        assert_eq!(Run::begin(&folder).calls(), 0, "stored calls came back");
     }
 
     #[test]

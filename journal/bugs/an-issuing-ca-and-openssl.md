@@ -14,3 +14,5 @@
 
 - The root in `ca.pem`. Clients would believe all that it signs, and so also an issuing CA that was retired because its key leaked.
 - The marked form in `ca.pem` itself. Java's `CertificateFactory` then refuses the whole file.
+
+**Afterwards (TS4).** An independent check of this fix saw that `cert new-authority` and `retire-authorities` said to copy `ca.pem` alone, which would leave the new file stale. They now name the bundle, as the manual does. Only its script tests that.

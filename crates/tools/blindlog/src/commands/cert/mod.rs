@@ -164,7 +164,9 @@ pub async fn run(command: Command) -> Result<()> {
             bundle::check(&cluster)?;
             source.take_over(&cluster)?;
             bundle::refresh(&cluster)?;
-            say("Copy pki/ca.pem to every node and client. Then run `blindlog cert issue --all`.");
+            say(
+                "Copy the pki/ of its bundle to every node and client. Then run `blindlog cert issue --all`.",
+            );
             Ok(())
         }
         Command::RetireAuthorities(folder) => revoke::authorities(&folder.load()?).await,

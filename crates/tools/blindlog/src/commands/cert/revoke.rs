@@ -178,7 +178,9 @@ pub async fn authorities(cluster: &Cluster) -> Result<()> {
     );
     pki::retire_earlier_authorities(cluster)?;
     bundle::refresh(cluster)?;
-    say("pki/ca.pem now trusts one authority. Copy it to every node and client.");
+    say(
+        "pki/ca.pem now trusts one authority. Copy the pki/ of its bundle to every node and client.",
+    );
     if !names.is_empty() {
         say(format!(
             "But {complaint}, and will be shut out once keepers have that file. The cluster can \

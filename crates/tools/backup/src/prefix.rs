@@ -191,7 +191,8 @@ impl Reversal {
         }
         bail!(
             "the cluster drops its history too soon to show whether a client has written under the \
-             prefix. The restore is unfinished; raise history_bytes, and run it again"
+             prefix. The restore is unfinished; pause any client that compacts, or raise \
+             history_bytes, and run it again"
         )
     }
 

@@ -345,6 +345,12 @@ fn the_lead_does_not_go_round_when_no_keeper_has_room_for_its_values() {
 #[test]
 fn a_leader_with_no_room_for_its_values_serves_if_no_keeper_has_more() {
     let mut story = with_new_keepers([CRAMPED_BYTES; 3], 100);
+    // So that the refill comes in pages, of which some fit.
+    story.world.cx.scenario.tuning.window_bytes = 6000;
+    for node in [0, 1, 2].map(|id| Node::Keeper(KeeperId(id))) {
+        story.world.kill(node);
+        story.world.start(node);
+    }
     story.wait(20_000 * MS);
     assert!(story.is_served(), "nothing is served");
     assert!(is_low(&mut story.world) && !story.takes_puts());

@@ -16,10 +16,14 @@ So we gave every node 50 ms for a sync and 150 MiB/s, before the fault. Then 15 
 **Cause.** A small write passed large ones only in its own keeper's queue. It then waited for the credit that they had spent, and behind them at the leader. A term begins with 1 MiB of credit for each keeper, which is three of its first windows.
 The heir also took the other standby's pass, of the trial that had just ended, for a rival's. So it padded its own disk during its election.
 
-**Fix.** Small writes have the least credit whatever large ones have spent, and a line of their own in the leader's queue. Only a leader that serves pads for a rival.
-With the same disks the put then took 0.3 to 0.95 s. Loads with only small writes, or only large ones, are treated as before.
+**Fix.** Small writes have up to 256 KiB of credit whatever large ones have spent, may use it out of their turn, and have a line of their own in the leader's queue. Only a leader that serves pads for a rival.
+Loads with only small writes, or only large ones, are treated as before.
 
-**Tests.** `a_small_write_passes_the_large_ones_of_its_client_all_the_way` and `an_heir_does_not_pad_its_disk_during_its_election`.
+RESULTS
+
+We first gave them 64 KiB, and only in their turn. But the small writes of an outage use up their connection's turns, so the put still waited up to a second behind a large one that had no credit.
+
+**Tests.** `a_small_write_passes_the_large_ones_of_its_client_all_the_way`, `a_small_write_does_not_wait_for_a_large_one_that_has_no_credit` and `an_heir_does_not_pad_its_disk_during_its_election`.
 
 **Cost.** A client that floods the leader with both sizes can get up to two shares of its work.
 

@@ -31,6 +31,9 @@ const PACING_PART: f64 = 0.8;
 /// 15 to 100 ms of work. A keeper whose rate falls thus bears more delay, which may not be its doing.
 const QUEUED_BYTES: f64 = (512 << 10) as f64;
 
+/// Thirty records. What passes is not paced, so it is little beside a busy keeper's credit.
+const PASSING_BYTES_MAX: usize = 256 << 10;
+
 pub(crate) struct Credit {
     budget: Budget,
     /// So that three keepers cannot overflow the leader's queue.
@@ -108,13 +111,14 @@ impl Credit {
         (self.paced_to > now + self.trip_min / 2).then(|| self.paced_to - self.trip_min / 4)
     }
 
-    /// Whatever large writes have spent, small ones have the least credit.
-    pub fn has_room_for(&self, client: ClientId, bytes: usize, now: Duration) -> bool {
-        let passes_large = is_small(bytes)
-            && self.spent.total() > self.spent_on_small.total()
-            && !self.spent_on_small.is_full_for(client, CREDIT_BYTES_MIN.min(self.bytes_max));
-        passes_large
-            || self.paused_until(now).is_none() && !self.spent.has_no_part_for(client, self.bytes())
+    pub fn has_room_for(&self, client: ClientId, now: Duration) -> bool {
+        self.paused_until(now).is_none() && !self.spent.has_no_part_for(client, self.bytes())
+    }
+
+    /// Whatever large writes have spent, small ones have some credit of their own.
+    pub fn lets_small_pass(&self, client: ClientId) -> bool {
+        self.spent.total() > self.spent_on_small.total()
+            && !self.spent_on_small.is_full_for(client, self.bytes().min(PASSING_BYTES_MAX))
     }
 
     pub fn spend(&mut self, client: ClientId, bytes: usize, now: Duration) -> Ticket {
@@ -191,7 +195,7 @@ mod tests {
                 queue.extend([now; 20]);
                 credit.poll(now * MS);
                 while let Some(came) =
-                    queue.pop_front_if(|_| credit.has_room_for(ClientId(0), BYTES, now * MS))
+                    queue.pop_front_if(|_| credit.has_room_for(ClientId(0), now * MS))
                 {
                     on_links.push((
                         now + *way,

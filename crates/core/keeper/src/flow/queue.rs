@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use store::ClientId;
 
+use super::credit::Credit;
 use crate::messages::{RequestId, Write};
 
 /// So much of its share a connection may save up: a few records.
@@ -42,6 +43,8 @@ pub(crate) struct Queue {
 #[derive(Default)]
 struct Line {
     turns: BTreeSet<(u64, RequestId)>,
+    /// Those of them that are of small writes.
+    small_turns: BTreeSet<(u64, RequestId)>,
     /// The latest turn that was served, less what may be saved up.
     clock: u64,
     /// Those that have writes here.
@@ -95,8 +98,18 @@ impl Queue {
         Some(self.lines.get(&client)?.turns.first()?.1)
     }
 
-    pub fn weight_of(&self, id: RequestId) -> usize {
-        self.writes[&id].1.write.weight()
+    /// Removes the write of `client` that `credit` allows: the next, or else a small one out of its turn.
+    pub fn take_allowed(
+        &mut self,
+        client: ClientId,
+        credit: &Credit,
+        now: Duration,
+    ) -> Option<Waiting> {
+        if credit.has_room_for(client, now) {
+            return Some(self.serve(self.next_of(client)?));
+        }
+        let &(_, small) = self.lines.get(&client)?.small_turns.first()?;
+        credit.lets_small_pass(client).then(|| self.remove(small))
     }
 
     pub fn clients(&self) -> impl Iterator<Item = ClientId> {
@@ -119,6 +132,7 @@ impl Queue {
         let mut turn = advance(last_turn);
         if is_small(weight) {
             turn = advance(last_small_turn);
+            line.small_turns.insert((turn, id));
         }
         *bytes += weight;
         line.turns.insert((turn, id));
@@ -127,7 +141,7 @@ impl Queue {
     }
 
     /// Removes a write whose turn has come.
-    pub fn serve(&mut self, id: RequestId) -> Waiting {
+    fn serve(&mut self, id: RequestId) -> Waiting {
         self.take(id, true)
     }
 
@@ -141,6 +155,7 @@ impl Queue {
         let Connection { bytes, last_turn: last, last_small_turn } =
             line.connections.get_mut(&waiting.connection).expect("so had this");
         line.turns.remove(&(turn, id));
+        line.small_turns.remove(&(turn, id));
         // It moves in steps, so that the absent are not gone through for every write.
         if is_served && turn > line.clock + SAVED_BYTES_MAX {
             line.clock = turn - SAVED_BYTES_MAX * 3 / 4;
@@ -215,6 +230,22 @@ mod tests {
         (2..8).for_each(|id| add(&mut queue, id, 0, 22 << 10));
         let next = || Some(queue.serve(queue.next_of(CLIENT)?).write.request_id.0);
         assert_eq!(Vec::from_iter(std::iter::from_fn(next)), [2, 3, 0, 4, 5, 1, 6, 7]);
+    }
+
+    /// K174. The small writes before it have used up its connection's turns.
+    #[test]
+    fn a_small_write_does_not_wait_for_a_large_one_that_has_no_credit() {
+        let (mut queue, mut credit) = (Queue::default(), Credit::new(&Default::default()));
+        credit.spend(CLIENT, credit.bytes(), Duration::ZERO);
+        add(&mut queue, 0, 0, 50 << 10);
+        (1..100).for_each(|id| add(&mut queue, id, 0, 8 << 10));
+        let mut passed = Vec::new();
+        while let Some(Waiting { write, .. }) = queue.take_allowed(CLIENT, &credit, Duration::ZERO)
+        {
+            credit.spend(CLIENT, write.weight(), Duration::ZERO);
+            passed.push(write.request_id.0);
+        }
+        assert_eq!(passed, Vec::from_iter(1..=31));
     }
 
     /// Each write that leaves is followed by another of its size.

@@ -352,9 +352,9 @@ impl Writes {
         };
         let turns = self.unsent.clients().filter_map(|client| turn(client, credit, &self.unsent));
         let (mut next, mut writes) = (BTreeSet::from_iter(turns), Vec::new());
-        while let Some((_, id, client)) = next.pop_first() {
-            if credit.has_room_for(client, self.unsent.weight_of(id), now) {
-                let waiting = self.unsent.serve(id);
+        while let Some((.., client)) = next.pop_first() {
+            if let Some(waiting) = self.unsent.take_allowed(client, credit, now) {
+                let id = waiting.write.request_id;
                 *unanswered_bytes += waiting.write.weight();
                 let ticket = Some(credit.spend(client, waiting.write.weight(), now));
                 writes.push(waiting.write.clone());

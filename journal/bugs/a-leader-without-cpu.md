@@ -6,7 +6,7 @@
 
 **Cause.** A score has no figure for the processor. The probe's clock leaves out every wait for a core, so that none is blamed on the disk or the link.
 
-**Fix.** A keeper makes one score in each tick in which it runs, and numbers them. So a leader can see that a standby makes over three times as many, with no new field and no clock. After some seconds of that it gives way, and counts as impaired.
+**Fix.** A keeper makes one score in each tick in which it runs, and numbers them. So a leader can see that a standby makes over three times as many, with no new field. After some seconds of that, and of stops by its own clock, it gives way, and counts as impaired.
 Leading may itself be what starves a machine. So only a leader that had kept pace for 1.4 s of its term gives way, and such a fault moves the lead once.
 
 **A wrong guess.** We first made this one more way to be outranked. But a thread that has just stood still for 380 ms holds only stale scores, and saw no rival at all.

@@ -9,7 +9,7 @@ So we gave every node 50 ms for a sync and 150 MiB/s, before the fault. Then 15 
 |---|---|
 | Until the leader gives way | 0.8 to 1.7, and twice about 3 |
 | Until the heir campaigns | Up to 0.25 |
-| Until it serves | 0.4 to 0.8, or up to 1.6 if it must truncate its log |
+| Until it serves | 0.4 to 0.8, or up to 1.6 if it must truncate its log, which it mostly must after a slow link |
 | Until `blindlog status` shows that | 0.05 to 0.4 |
 | The test's small put | 0.8 to 1.6 |
 
@@ -19,7 +19,12 @@ The heir also took the other standby's pass, of the trial that had just ended, f
 **Fix.** Small writes have up to 256 KiB of credit whatever large ones have spent, may use it out of their turn, and have a line of their own in the leader's queue. Only a leader that serves pads for a rival.
 Loads with only small writes, or only large ones, are treated as before.
 
-RESULTS
+| with those disks, two clusters on four crowded cores | the put | in all | over 3 s |
+|---|---|---|---|
+| Before, 6 cases | 0.9 to 1.8 s | 3.2 to 5.7 s | 6 |
+| After, 12 cases | 0.4 to 0.9 s | 2.4 to 3.6 s | 4 |
+
+On the real disk the six faults then took 1.1 to 1.6 s.
 
 We first gave them 64 KiB, and only in their turn. But the small writes of an outage use up their connection's turns, so the put still waited up to a second behind a large one that had no credit.
 

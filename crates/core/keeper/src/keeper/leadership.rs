@@ -77,7 +77,7 @@ impl Keeper {
         let (limits, own) = (&self.limits, &self.score);
         let heard = self.peers.heard_within(limits.silence, now).map(|(it, _)| it.score);
         let serves = self.term.as_ref().is_some_and(|it| it.lead().serving);
-        self.scorer.pace.observe(heard, serves);
+        self.scorer.pace.observe(heard, serves, limits.tick, now);
         let heir = self.settings.keeper_ids().find_map(|id| {
             let rival = self.peers.last_heartbeat(id)?.0.score;
             let is_no_worse = rival.is_candidate

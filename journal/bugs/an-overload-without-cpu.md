@@ -44,3 +44,9 @@ On one core the keepers cannot read 2,200 a second. Puts then wait at the client
 We know of no remedy but more CPU, or a client that backs off. That test is marked as an open bug.
 
 On a quicker VM it [later passed 8 runs of 8](../repeated-runs.md), with nothing changed for it. Its mark now excuses only a rate above a tenth of the links'.
+
+## An attempt: leaving the excess at the client
+
+On one core of the quicker VM the test saved about 190 a second, so we raised its load to 25 times what the links carry. It then saved 108. With 16 calls at a time on each connection, and not 2,048, it saved 174. Each is one run.
+A call that waits at its client costs the keeper nothing, so this is a remedy. But the peak needs 2,048 calls, and our HTTP/2 library cannot change that limit on an open connection. So it was taken back.
+What is left to try is a smaller window for each call during an overload, with a refusal before the body is read.

@@ -17,3 +17,6 @@
 A small write now [passes an import in every queue](a-small-write-behind-an-heirs-backlog.md). But it commits behind the leader's window, which aims at 50 ms over the quickest commit.
 For credit, [an aim of 20 ms](../past-saturation.md#what-was-tried) took a wait for a core for a queue, and got thousands of writes refused. The log has one order, so nothing can pass what the window holds.
 `an_import_delays_a_small_write_by_one_round_trip_at_most` has the old figures, and is expected to fail.
+
+We tried 20 ms for the window alone. In the simulator, with each node running 3 ms in 18, it saved 14,350 and 14,600 of 15,000 writes in 3 s, where 50 ms saved 14,700 twice.
+On four crowded cores at 12,000 writes a second, either build refused thousands in one run of two. That shows neither harm nor safety at the peak, so it was taken back.

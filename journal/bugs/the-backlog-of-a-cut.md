@@ -46,3 +46,13 @@ A busy keeper that is cut off begins to refuse after about a second, and after 2
   We suspected a stalled connection that was never reset. It was [TCP's memory of the cap](clients-held-to-an-old-cap.md), and since that fix 16 trials of 17 took 0.5 to 2.0 s.
   The other took 3.0 s, beside a compiler. All connections were slow alike, which suggests a lack of CPU, but we did not measure that.
 - **Without idle cores,** standbys that catch up slow the clients for as long as that takes. That is still open, so the test keeps its mark.
+
+## A trace after a cap on all keepers
+
+On four crowded cores, with `shamir`, six trials took 1.5 to 3.5 s, and three of them over 2. We traced the keepers' queues in two that took 2.5 s.
+
+- In both, the leader's fifth acceptor stayed 0.5 s away or more for half a second after the cap. Hardly anything committed, so a second of writes queued at the standbys.
+- In one it then stayed 200 ms away for two more seconds, while three links grew from one stream to four or six. No probe was padded.
+- In the other, a trial of the link was running. Its rate follows the leader's, so as the backlog drained a standby padded at up to 190 MB/s, on cores that were already full.
+
+We then ended a trial of the link once the leader's load had doubled. One trial took 2.0 s, which is the limit. That cannot help the first case, and could delay the replacement of a leader whose load is rising, so it was taken back.

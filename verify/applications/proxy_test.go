@@ -158,8 +158,9 @@ func TestTheWatchesOfARevokedProxyAreCancelled(t *testing.T) {
 	expectCancellationForTheProxy(t, dial(), "k")
 }
 
+// TS1: as one with `--namespace app/` does.
 func probeAsTheProxy(t *testing.T, client *clientv3.Client) {
-	told := <-client.Watch(bounded(t), "__lostleader", clientv3.WithRev(math.MaxInt64-2), clientv3.WithCreatedNotify())
+	told := <-client.Watch(bounded(t), "app/__lostleader", clientv3.WithRev(math.MaxInt64-2), clientv3.WithCreatedNotify())
 	must(t, told.Err())
 }
 

@@ -90,9 +90,9 @@ impl Connection {
 }
 
 /// Whether this is the watch by which the proxy notices a lost leader. Nothing else in its calls
-/// differs from those of Go's client.
+/// differs from those of Go's client. Its `--namespace` goes before the key.
 pub fn is_its_probe(watch: &WatchCreateRequest) -> bool {
-    watch.key == "__lostleader" && watch.start_revision == AHEAD_OF_ALL
+    watch.key.ends_with(b"__lostleader") && watch.start_revision == AHEAD_OF_ALL
 }
 
 /// It asks for the same, whatever its clients want. Other programs may use its certificate too.

@@ -79,7 +79,7 @@ func (a *awkward) serve(_ any, call grpc.ServerStream) error {
 	return call.SendMsg(&pb.LeaseRevokeResponse{Header: header})
 }
 
-// TB1, TB3, TB6, TB9, TB12, TH2, TH6, TP1 to TP3, TP6, TP8, TP10, AP12 and US8. Each program in testdata takes the place of an example.
+// TB1, TB3, TB6, TB9, TB12, TH2, TH6, TP1 to TP3, TP6, TP8, TP10, TS3, AP12 and US8. Each program in testdata takes the place of an example.
 func TestEveryExampleCopesWithAnAwkwardKeeper(t *testing.T) {
 	// Only for its certificates, and for a first keeper that is down.
 	c := cluster.ForTest(t, cluster.Options{})

@@ -49,14 +49,16 @@ function endOfTry(options) {
 }
 
 // The library picks keepers at random. This has it pass over one that was just found unreachable.
-function shunning() {
-  let failedAt = -Infinity;
+function shunning(keepers) {
+  const keeper = { failedAt: -Infinity };
+  keepers.push(keeper);
+  const isShunned = (it) => performance.now() - it.failedAt < SHUNNED_MS;
   async function execute(call) {
-    if (performance.now() - failedAt < SHUNNED_MS) throw new GRPCUnavailableError("no keeper is in reach");
+    if (isShunned(keeper) && !keepers.every(isShunned)) throw new GRPCUnavailableError("no keeper is in reach");
     try {
       return await call();
     } catch (error) {
-      if (error instanceof GRPCUnavailableError && !error.message.includes("etcdserver:")) failedAt = performance.now();
+      if (error instanceof GRPCUnavailableError && !error.message.includes("etcdserver:")) keeper.failedAt = performance.now();
       throw error;
     }
   }
@@ -107,6 +109,7 @@ class Client extends Etcd3 {
 // Reads the variables that etcdctl does.
 export function connect() {
   const file = (name) => readFileSync(process.env[`ETCDCTL_${name}`]);
+  const keepers = [];
   return new Client({
     hosts: process.env.ETCDCTL_ENDPOINTS.split(","),
     credentials: { rootCertificate: file("CACERT"), privateKey: file("KEY"), certChain: file("CERT") },
@@ -121,7 +124,7 @@ export function connect() {
     faultHandling: {
       global: { execute: persist },
       // The library's circuit breakers would end the tries during a failover.
-      host: shunning,
+      host: () => shunning(keepers),
     },
   });
 }

@@ -31,5 +31,9 @@ const frozen = createServer().listen(0, "127.0.0.1");
 await once(frozen, "listening");
 process.env.ETCDCTL_ENDPOINTS = `https://127.0.0.1:${frozen.address().port}`;
 setTimeout(() => assert.fail("a watch waits for a frozen keeper"), 60_000);
-await once(connect().watch().key("k").watcher(), "disconnected");
+const alone = connect();
+await once(alone.watch().key("k").watcher(), "disconnected");
+await new Promise(setImmediate);
+// With no other keeper, it is not passed over.
+await alone.watchClient.watch();
 process.exit(0);

@@ -195,6 +195,21 @@ fn a_stall_on_full_disks_moves_no_date() {
     }
 }
 
+/// TQ1. The keeper in the middle hears the leader, though nothing commits.
+#[test]
+fn full_disks_and_one_cut_link_do_not_move_the_lead() {
+    let mut story =
+        with_small_disks(Small::Acceptors, Sharing::Ssms, 100, RESERVE_BYTES, QUICK_PASS);
+    story.leave_room(Small::Acceptors, RESERVE_BYTES / 5);
+    story.send(Operation::Put { key: 1, bytes: 10 });
+    story.wait(5000 * MS);
+    let (leader, ballot) = (story.leader(), story.last_ballot());
+    let (standby, until) = (KeeperId((leader.0 + 1) % 3), story.world.cx.now + 1_000_000 * MS);
+    story.part_until(Node::Keeper(leader), &[Node::Keeper(standby)], until);
+    story.wait(25_000 * MS);
+    assert_eq!(story.last_ballot(), ballot);
+}
+
 /// The others have room, and the log is far below the size at which it would be cleaned.
 #[test]
 fn an_acceptor_that_garbage_makes_low_has_it_cleaned() {

@@ -398,6 +398,7 @@ impl Executor {
     ) -> Result<Option<Reply>> {
         self.tx.wait = wait;
         self.tx.is_held = self.budget.holds(Writer::Clients);
+        self.tx.heeds_hold = false.into();
         self.tx.allow(allowance);
         let spent = self.tx.meter().spent();
         let reply = self.machine.execute(command, &mut self.tx);
@@ -421,7 +422,7 @@ impl Executor {
         }
         let bytes = self.tx.written_bytes();
         if self.budget.is_binding() && bytes > ORDINARY_COMMAND_BYTES
-            || self.budget.holds_command_of(bytes)
+            || *self.tx.heeds_hold.get_mut() && self.budget.holds_command_of(bytes)
         {
             return Err(Error::Refused(Lack::Cleaning));
         }

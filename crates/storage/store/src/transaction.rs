@@ -4,6 +4,7 @@
 use std::cell::Cell;
 use std::mem;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -73,6 +74,8 @@ pub struct Transaction {
     low_on_space: bool,
     pub(crate) unwanted_history_bytes: u64,
     pub(crate) is_held: bool,
+    /// Whether the running command has asked that. One that does not is never held.
+    pub(crate) heeds_hold: AtomicBool,
     /// Whether the running command's sealed bodies get new keys. Providers would otherwise see the
     /// same fragments at two addresses, perhaps under different memberships.
     pub(crate) seals_afresh: bool,
@@ -298,6 +301,7 @@ impl Transaction {
 
     /// Whether to refuse every command of a client, because the room that is left is the cleaning's.
     pub fn is_held(&self) -> bool {
+        self.heeds_hold.store(true, Relaxed);
         self.is_held
     }
 
@@ -386,6 +390,7 @@ impl Transaction {
             low_on_space: false,
             unwanted_history_bytes: 0,
             is_held: false,
+            heeds_hold: false.into(),
             seals_afresh: false,
             fitting_bytes: usize::MAX,
             wait: Wait::ForDisk,

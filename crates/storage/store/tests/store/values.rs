@@ -560,3 +560,18 @@ fn a_standby_takes_no_more_small_records_than_its_quota_and_its_reserve() {
     let bytes = store.reader.bytes_on_disk();
     assert!(bytes <= quota_bytes + reserve_bytes, "the standby is far beyond its quota");
 }
+
+/// TQ3. A change of the configuration is such a command, and may be large.
+#[test]
+fn a_command_that_heeds_no_hold_is_not_rationed_by_its_size() {
+    let (mut rig, _) = loaded(8);
+    let large = || vec![Step::Put { key: b"k".into(), head: vec![0; 20_000], body_len: 0 }];
+    (0..8).for_each(|_| _ = rig.write(large()));
+    rig.low_on_space = true;
+    let room = paxos::Room { is_critical: true, ..Default::default() };
+    for _ in 0..4 {
+        let work = rig.work(vec![crate::script::encode(&large())]);
+        rig.executor.run(store::Work { room, ..work }).unwrap();
+        assert!(rig.executor.standing().is_squeezing && rig.executor.refused().is_empty());
+    }
+}

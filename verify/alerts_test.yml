@@ -141,3 +141,12 @@ tests:
       - {series: 'blindlog_certificate_expiry_seconds', values: 604800x120}
     promql_expr_test:
       - {expr: *firing, eval_time: 1m, exp_samples: [{labels: '{alertname="BlindlogCertificateExpiring"}', value: 1}]}
+  - name: a keeper that is back from a crash
+    interval: 1m
+    input_series:
+      - *serving
+      - {series: 'blindlog_audit_unbroken_since_seconds{instance="a1"}', values: 0x9 600x120}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 5m, exp_samples: []}
+      - {expr: *firing, eval_time: 11m, exp_samples: [{labels: '{alertname="BlindlogAuditTrailIncomplete"}', value: 1}]}
+      - {expr: *firing, eval_time: 75m, exp_samples: []}

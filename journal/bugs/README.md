@@ -182,9 +182,12 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [A backup that was begun before an import never went on (BK18 = UP4, TC6)](a-backup-begun-before-a-load.md)
 - [A backup stored its own folder's outdated `cluster.toml` (TC3)](a-backup-of-outdated-rights.md)
 - [The backup of a cluster that was put back from images mixed two histories (BK21)](a-backup-of-two-histories.md)
+- [A following backup did not know of keepers that had moved (TN3, TN4)](a-backup-that-lost-its-keepers.md)
 - [A backup whose end was in the future restored wrong times (TI2, TI3)](a-backup-whose-end-was-in-the-future.md)
+- [A keeper whose campaign had reached nobody refused the lead](a-ballot-that-reached-nobody.md)
 - [A large `batch_bytes_max` stopped the log for good (TG5)](a-batch-larger-than-a-frame.md)
 - [CO1: a leader exited when one block of its index was not in memory](a-cold-block-stopped-the-leader.md)
+- [After one compacted watch, later ones behind `etcd grpc-proxy` were silent (TP7)](a-compacted-watch-in-the-proxy.md)
 - [A crash could leave no mark in the audit trail (K109b)](a-crash-without-a-mark.md)
 - [K167b: a quota from an edit that was declined stopped puts](a-declined-quota-stops-puts.md)
 - [A Campaign that was given up overwrote the leader's value (TD3)](a-failed-campaign-overwrote-a-value.md)
@@ -195,11 +198,14 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [VA3, VA4, VA5, VA6: a read that failed for a moment destroyed sound data](a-failed-read-was-taken-for-damage.md)
 - [A JSON renewal that failed had the status 200 (AP13 = US7)](a-failed-renewal-was-200.md)
 - [DF4: nothing was saved on a file system that reports no size](a-file-system-without-a-size.md)
+- [The Go example gave up new leases at a frozen keeper (TP3)](a-first-renewal-in-go.md)
 - [One client's flood or trickle pushed the others out of the audit trail (K127, K127b)](a-flood-that-emptied-the-trail.md)
 - [A full place was never pruned (TJ1)](a-full-place-was-never-pruned.md)
-- [K158: an overloaded keeper on a very thin link saves nothing (open)](a-keeper-behind-one-megabit.md)
+- [K158: an overloaded keeper on a very thin link saved nothing](a-keeper-behind-one-megabit.md)
 - [TA4: a keeper exited when a shard came back to it during a long read](a-keeper-locked-itself-out.md)
+- [A rotation that was killed left a disk key behind](a-key-in-an-unfinished-file.md)
 - [Reading a landmark again took unbounded memory](a-landmark-of-large-revisions.md)
+- [TQ3: a large configuration could not change on full disks](a-large-configuration-on-full-disks.md)
 - [K107: a delete of over a quarter of all records could not be undone](a-large-delete-outgrew-the-history.md)
 - [One large lease stopped a restore or an import (BK8, US10, LD10)](a-large-lease-stopped-a-load.md)
 - [On a low disk, one large lease kept every lease from ending (AP7)](a-large-lease-stopped-all-expiry.md)
@@ -207,18 +213,21 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [A paused keeper deleted the key of a lock that was held (TH9)](a-late-leaving-after-its-id-was-forgotten.md)
 - [A leader whose clock was days behind refused every UUIDv7 (K141)](a-leader-days-behind.md)
 - [K135: a leader that no standby heard kept the lead](a-leader-that-no-standby-hears.md)
-- [K143: a leader that still loads request ids (open)](a-leader-that-still-loads-ids.md)
-- [K151: a leader that is short of CPU keeps the lead (open)](a-leader-without-cpu.md)
+- [A keeper was chosen to lead while it still loaded request ids (K143)](a-leader-that-still-loads-ids.md)
+- [K151: a leader that was short of CPU kept the lead](a-leader-without-cpu.md)
+- [A shard without a leader needed no room](a-leaderless-shard-needed-no-room.md)
 - [`restore --prefix` granted a year's lease for a minute (BK9)](a-lease-granted-again-for-a-minute.md)
 - [TA5: `rebalance` left writes in doubt, and failed reads, with no fault](a-leaver-left-calls-unanswered.md)
 - [A Lock was said to be applied, and was not held (TD2)](a-lock-applied-but-not-held.md)
 - [A Lock with a request id was taken after its deadline, and kept (TH4)](a-lock-taken-after-its-deadline.md)
 - [A Lock with short tries and one id never got a free lock (TH7)](a-lock-that-replayed-every-try.md)
 - [The runbook for a lost administrator's folder dropped `spread` (UP6)](a-lost-folder-lost-spread.md)
-- [K108: a disk that is barely low costs all history (open)](a-low-disk-costs-all-history.md)
+- [K108: a disk that was barely low cost all history](a-low-disk-costs-all-history.md)
+- [K154: a long merge in memory looked like a hung disk](a-merge-that-looked-like-a-hung-disk.md)
 - [A lock that a million sessions had used could not be taken (DK3)](a-much-used-lock.md)
 - [A nearly full standby passed any trial of its disk (K154)](a-nearly-full-standby-passed-any-trial.md)
 - [`apply` did not say that a new host needs a new certificate (TJ3)](a-new-host-without-a-certificate.md)
+- [TQ2: a new `election_timeout` looked like a lack of CPU](a-new-timeout-looked-like-starvation.md)
 - [A refill waited for a silent acceptor to send values that had died](a-page-that-waited-for-dead-values.md)
 - [Writes under a prefix that was being erased made a keeper panic (DK7)](a-panic-beside-an-erasure.md)
 - [One shard's pass could cost another its puts and its history (TE1)](a-pass-cost-another-shards-history.md)
@@ -228,15 +237,20 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [A place that was away for a moment spoilt the backup, or ended it (BK10, RV5)](a-place-that-was-away.md)
 - [A prefix without its slash took other patients (LD5, DF3)](a-prefix-that-ends-within-a-name.md)
 - [A Proclaim without its lease made a leader permanent (LD8)](a-proclaim-without-its-lease.md)
+- [`etcd grpc-proxy --namespace` was not known as a proxy (TS1)](a-proxy-with-a-namespace.md)
 - [A purge left erased values on a keeper's disk after a failed read](a-purge-that-missed-dead-values.md)
+- [A client with only `put` took a key off its lease](a-put-that-ended-a-lease.md)
 - [A Python watch was never cancelled as compacted by an erasure (TB4)](a-python-watch-and-an-erasure.md)
 - [CO3: in a refill, one large range made other requests fail](a-range-starved-others-in-a-refill.md)
 - [After `recover`, `status` showed the backup of the lost cluster (LD7)](a-recovered-clusters-backup.md)
+- [`replace` dropped a keeper's last reads from the trail (TN2)](a-replaced-keepers-last-reads.md)
 - [A request with `blindlog-shard` acted on another shard (AP4)](a-request-that-left-its-shard.md)
 - [`status` hid a restart that was due (K167a)](a-restart-that-status-hid.md)
 - [A restore into fewer shards dropped most of the audit trail (LD9)](a-restore-dropped-the-trail.md)
 - [A restore with erasures was refused only after it had loaded](a-restore-refused-after-its-load.md)
-- [`restore --prefix` undid a delete that was made meanwhile (TI6)](a-restore-undid-a-new-delete.md)
+- [`restore --prefix` took a delete that it had seen for a later write](a-restore-stopped-by-an-earlier-delete.md)
+- [`restore` judged the room for the trail by a file that was not applied](a-restore-that-trusted-an-unapplied-file.md)
+- [`restore --prefix` undid a delete that was made meanwhile (TI6, TL6)](a-restore-undid-a-new-delete.md)
 - [A running `restore --prefix` undid an erasure (BK3)](a-restore-undid-an-erasure.md)
 - [A Revoke deleted keys that its client may not write (TB13)](a-revoke-beyond-its-rights.md)
 - [A Revoke deleted the keys of a later lease (AP1, RV7, US1, RE5)](a-revoke-deleted-a-later-leases-keys.md)
@@ -250,10 +264,13 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [One shard's list was given for all shards, behind `etcd grpc-proxy` (TH1)](a-shard-in-the-proxys-cache.md)
 - [A `--keep` under an hour kept deleted records for over an hour (TC9)](a-short-keep.md)
 - [K136: the log waited after the loss of a site and one more acceptor](a-site-and-one-more-acceptor.md)
+- [K174: a small write waited behind an heir's backlog](a-small-write-behind-an-heirs-backlog.md)
 - [`status` counted a keeper that was catching up as a spare (TC7 = TA6)](a-spare-that-was-catching-up.md)
-- [K165: a standby passes its quota (open)](a-standby-beyond-its-quota.md)
+- [TO7: a stall on full disks moved the dates of earlier writes](a-stall-that-moved-dates.md)
+- [K165: a standby passed its quota](a-standby-beyond-its-quota.md)
 - [A start raised a folder's format (K171)](a-start-raised-the-format.md)
 - [K106: a start with the clocks ahead discarded all history](a-start-with-the-clocks-ahead.md)
+- [A keeper that met a full disk left a writer unanswered](a-stop-dropped-answers.md)
 - [K155: a keeper that stopped told some calls that it was overloaded](a-stop-that-looked-like-an-overload.md)
 - [A RangeStream sent erased records, and served a revoked client (TA2, TA3)](a-stream-outlived-its-confirmation.md)
 - [`restore` took a backup that was put back, or another cluster's (K115a, K115b)](a-swapped-backup.md)
@@ -262,6 +279,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [A waiter that lost its rights kept its place, and got the lock (TJ9)](a-waiter-that-lost-its-rights.md)
 - [A revision that was too large to send ended watches in silence (TB11)](a-watch-of-too-large-a-revision-ended-in-silence.md)
 - [A watch passed an erasure that was imported (TI1)](a-watch-passed-an-imported-erasure.md)
+- [After an import, a watch was resumed in a shard with other patients (TP4)](a-watch-resumed-in-another-shard.md)
 - [A slow watcher got neither a delete nor a cancellation (BK13, RE4, TB5)](a-watcher-missed-an-erased-delete.md)
 - [A follower that woke after it was replaced overwrote the head, or the erasures (BK2, BK15)](a-woken-backup-writer.md)
 - [One bulk writer held up all erasures of a shard (DK10)](a-writer-held-up-all-erasures.md)
@@ -283,6 +301,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [`import` trusted a check that was out of date (UP7)](an-import-that-trusted-an-old-check.md)
 - [After an import, past reads showed half of a large delete (UP10)](an-imported-half-of-a-large-delete.md)
 - [The recipe for an index lost entries (LD6)](an-index-that-lost-entries.md)
+- [Node could not use a bundle of an issuing CA (TO1)](an-issuing-ca-and-openssl.md)
 - [A lease from before the upgrade left its keys to a later one (TD4)](an-old-lease-left-its-keys.md)
 - [After an interrupted opening, `import` missed a quiet shard's writes (LD2)](an-opening-that-missed-a-quiet-shard.md)
 - [`upgrade --without` shut out three voters (TJ8)](an-upgrade-without-three-voters.md)
@@ -297,6 +316,9 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [One bad bit in `erasures`, the head or the last entry refused `--full` too (BK17)](damage-that-no-full-copy-mended.md)
 - [Deletes with leases, or behind much history, were always refused (AP8, DK4, AP9, RE2)](deletes-that-were-always-refused.md)
 - [DK2: puts stayed refused after every record was deleted](deleting-freed-no-room.md)
+- [`Discarded` named too early a time (TO8)](discarded-too-early.md)
+- [After the loss of all keepers' disks, each in turn left the lead vacant](each-new-keeper-lost-its-turn.md)
+- [Two changes that did harm unasked, and slips of the tools](edits-that-asked-nothing.md)
 - [Enormous settings made nodes panic (TJ10)](enormous-settings-panicked.md)
 - [`erase` left values in the clear in files of 0.1.0 (UP1)](erase-and-files-of-v8.md)
 - [`erase` gave its all-clear at once on a trimmed log (BK12, DK6)](erase-never-had-a-slot.md)
@@ -304,16 +326,24 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [`erase` overlooked a drained node that was away (UP13)](erase-overlooked-drained-nodes.md)
 - [Inherited erasures outlived an abandoned restore, and missed a repeated one (BK19, BK4)](erasures-outside-the-load.md)
 - [A write with a large answer failed, though it was applied (TB6)](examples-and-large-answers.md)
+- [The examples never saved a large transaction from far away (TP6)](examples-and-large-writes-from-afar.md)
 - [The examples' watches and leases hung at a frozen keeper (TB12)](examples-at-a-frozen-keeper.md)
 - [The examples repeated an election's final answers (AP12 = US4)](examples-repeated-final-answers.md)
 - [Failed reads had an honest acceptor named for good (TG1)](failed-reads-named-an-honest-acceptor.md)
+- [Failed reads of the index made a keeper discard a sound store](failed-reads-of-the-index.md)
 - [CO2: a log of a few large transactions served nothing until every value was back](few-large-slots-were-recovered-whole.md)
+- [A failover leaves forwarded writes in doubt (K156, open)](forwarded-writes-in-doubt.md)
+- [An acceptor that garbage had filled stayed full](full-acceptors-started-no-pass.md)
+- [TQ1: on full disks, one cut link moved the lead for ever](full-disks-and-a-cut-moved-the-lead.md)
 - [`--full --keep 0s` resumed an unfinished copy (BK5)](full-resumed-an-old-copy.md)
 - [Half-written packs were never pruned (BK6)](half-written-packs.md)
 - [Behind `etcd grpc-proxy`, a retry was applied twice (TB1)](ids-behind-grpc-proxy.md)
 - [A late retry overwrote a newer value (K112)](ids-forgotten-despite-room.md)
-- [K185: an import can be refused, and delays small writes (open)](imports-beside-the-one-queue.md)
+- [K185: an import could be refused, and delays small writes](imports-beside-the-one-queue.md)
 - [`apply` committed a higher `inherited_slots` (TJ2)](inherited-slots-could-be-raised.md)
+- [The Java example lost short leases at a frozen keeper](java-renewals-at-a-frozen-keeper.md)
+- [A JSON call ignored `Grpc-Timeout`](json-ignored-its-timeout.md)
+- [HTTP/1 over TLS 1.2 was cut after 2^24 records](json-on-an-old-key.md)
 - [JSON that etcd takes was refused (RV4)](json-that-etcd-takes.md)
 - [An ended lease's keys stayed if its id was granted again (AP2, RV6, US2, RE1)](keys-outlived-their-lease.md)
 - [Damage in a nightly run cost the times before it (BK16)](later-damage-cost-earlier-times.md)
@@ -325,8 +355,10 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [The trail lacked Lock calls, and had calls that nobody made (US9)](locks-in-the-trail.md)
 - [A standby that refused puts listed no alarm (RV8)](no-alarm-at-a-standby.md)
 - [The alert was silent while calls went unrecorded (RV3)](no-alert-for-unrecorded-calls.md)
-- [K144: no keeper has room for the values (open)](no-keeper-with-room-for-the-values.md)
+- [Full disks stopped a backup and a check of the trail, and hid deletes from both (TO5, TO6)](no-backup-of-full-disks.md)
+- [K144: no keeper had room for the values](no-keeper-with-room-for-the-values.md)
 - [AD2: on nearly full disks nobody could be revoked](no-revocation-on-full-disks.md)
+- [The Node example's streams hung at a frozen keeper (TP2, TP10)](node-streams-at-a-frozen-keeper.md)
 - [Observe skipped proclamations (AP11, US6)](observe-skipped-proclamations.md)
 - [One denied renewal ended a client's other leases (US5)](one-denied-renewal.md)
 - [One keeper's clock put a backup's dates ahead (TF1)](one-keeper-dated-a-backup.md)
@@ -334,10 +366,11 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [`restore --prefix --at` gave part of a large delete (BK7)](part-of-a-large-delete-under-a-prefix.md)
 - [Puts and locks succeeded after a Revoke that was given up (AP5)](puts-under-a-revoked-lease.md)
 - [In a healthy cluster, a client kept its reads out of the audit trail (BK14)](reads-left-out-of-the-trail.md)
+- [A crash dropped reads and denials from the audit trail, and raised no alert (K109c)](reads-that-a-crash-dropped.md)
 - [Reads never returned if disks filled during a large delete (LD1)](reads-waited-for-a-stalled-delete.md)
 - [A node in no shard was always ready (TJ4, TJ6)](ready-in-no-shard.md)
 - [`recover` took an old file's format and tuning (UP9, TC5)](recover-from-an-old-file.md)
-- [K148: `recover` holds a forged file in memory (open)](recover-holds-a-forged-file.md)
+- [K148: `recover` held a forged file in memory](recover-holds-a-forged-file.md)
 - [`recover` and backups took an edit that was declined (TI4)](recover-took-a-declined-edit.md)
 - [`recover` took failed reads for missing shares (TG2, TG6)](recover-took-failed-reads-for-loss.md)
 - [`redeal` gave its all-clear while an acceptor was still leaving (VA1)](redeal-ended-before-a-move.md)
@@ -346,23 +379,32 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [`cert accept` took certificates that were revoked (TJ7)](revoked-certificates-were-accepted.md)
 - [Seals pushed out quiet clients, and a restored trail hid its gaps (TK1, TK2)](seals-and-marks-in-a-full-trail.md)
 - [`status --json` said `serving` of a closed cluster (UP11)](serving-while-closed.md)
-- [The fix for clocks that go back trusted one clock, and missed small steps (TL1 to TL4)](setbacks-went-too-far.md)
-- [Behind `etcd grpc-proxy`, `blindlog-shard` was lost (TB2)](shards-behind-grpc-proxy.md)
+- [The fix for clocks that go back trusted one clock, and missed small steps (TL1 to TL4, TO2 to TO4)](setbacks-went-too-far.md)
+- [Behind `etcd grpc-proxy`, `blindlog-shard` was lost (TB2, TP5)](shards-behind-grpc-proxy.md)
+- [Slow answers looked like clocks that were set back](slow-answers-looked-like-a-setback.md)
 - [Slow JSON downloads held up all JSON calls of their name (AP10 = RV1)](slow-json-downloads.md)
 - [Status gave another shard's revision (TB10)](status-of-another-shard.md)
+- [Status succeeded with revision 0](status-with-revision-zero.md)
 - [Clocks that had been ahead shut out every UUIDv7 (K142)](the-gap-that-held-the-present.md)
 - [Behind the proxy, the Java example dropped `blindlog-shard` (TH6)](the-java-example-dropped-a-shard.md)
 - [`restore --prefix` failed on the largest record with a long key (BK22)](the-largest-record-with-a-long-key.md)
 - [K150: the lead went back to a capped keeper](the-lead-went-back-to-a-capped-keeper.md)
 - [The Node example lost the id of a call with metadata (TH2)](the-node-example-lost-its-id.md)
+- [The Node example went on past its caller's deadline (TP1)](the-node-example-outlived-its-deadline.md)
+- [The Node example replaced its caller's request id (TP8)](the-node-example-replaced-an-id.md)
+- [The Node example passed over every keeper at once (TS2, TS3)](the-node-example-shunned-every-keeper.md)
 - [The Python examples dropped their caller's metadata (TB3)](the-python-example-dropped-metadata.md)
 - [The Python example needed its first keeper (TB9)](the-python-example-needed-its-first-keeper.md)
 - [TG3: the scrub never found rot in a keeper's index](the-scrub-passed-over-the-index.md)
 - [DK5: the scrub never found rot under some pages](the-scrub-read-from-memory.md)
+- [`audit` listed a paused keeper's writes twice (TN1)](twins-in-a-busy-trail.md)
 - [A stalled large delete gave two answers at one revision](two-answers-in-a-stalled-delete.md)
+- [Of two copies of a value, a release could keep the damaged one](two-copies-of-a-value.md)
 - [Two Locks of one lease that both failed kept the lock (TD1)](two-failed-locks.md)
 - [Two first backups with one key file each made a key (TC1)](two-first-backups-lost-a-key.md)
 - [An Unlock was applied twice, and a lock had two holders (AP3)](unlock-applied-twice.md)
 - [Calls were only counted although the cluster could write (K110)](unrecorded-beside-a-shard-that-writes.md)
+- [Values whose keys were lost passed for present](values-whose-keys-were-lost.md)
 - [A keeper that was cut off kept its waiters and observers (TH8)](waiters-at-a-keeper-that-was-cut-off.md)
+- [The watches behind a revoked `etcd grpc-proxy` ended in silence (TP9)](watches-of-a-revoked-proxy.md)
 - [Behind a proxy, a watch skipped events or was denied in silence (K113a, K113b)](watches-of-an-unknown-library.md)

@@ -54,3 +54,6 @@
 - [loosened-checks](../loosened-checks.md): ten checks that were put back.
 - [contradictions-in-the-manual](../contradictions-in-the-manual.md): thirteen of them, and what is true.
 - [tests-changed-after-0.2.0](../tests-changed-after-0.2.0.md): an independent check of each test that a fix changed.
+- What became of the leads of the independent checks: [clients](../leads-api.md), [backups and tools](../leads-backup.md), [the core](../leads-core.md), [disks](../leads-disks.md), [flow control](../leads-flow.md).
+- [long-runs-after-the-fixes](../long-runs-after-the-fixes.md): the campaign with request ids, every mutant, the model and new seeds.
+- [tests-changed-in-the-third-round](../tests-changed-in-the-third-round.md): an independent check of the tests that the latest fixes changed.

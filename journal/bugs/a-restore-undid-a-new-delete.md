@@ -24,3 +24,4 @@ and names the revision that it has heard of. If a Compact overtakes that, it cat
 **Cost.** A watch in each shard, and 16 bytes for each key that is deleted under the prefix meanwhile.
 An independent check found that a client which compacts at the newest revision ten times a second overtakes every try of a large transaction, so the restore stops unfinished (TR5). Three a second do not.
 That is left: the shard then cannot vouch for the key, and going on would be TL6 again.
+`TestFrequentCompactsStopNoRestoreOfAPrefix` shows it, and is expected to fail.

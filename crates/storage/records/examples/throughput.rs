@@ -145,6 +145,7 @@ impl Leader<'_> {
                 low_on_space: false,
                 history_due_bytes: 0,
                 standby_low_on_space: false,
+                is_acceptor_cramped: false,
                 holds_clients: false,
                 room: Default::default(),
             };

@@ -88,9 +88,10 @@ pub struct Work {
     /// How much history is to go for lack of space, in all, since the last run that had none due.
     pub history_due_bytes: u64,
     /// The log can do without a standby, so one that is nearly full gets cleaning, but stops no
-    /// write and costs no history. So does a disk that a pass has made low, or an acceptor that
-    /// the others outvote.
+    /// write and costs no history. So does a disk that a pass has made low.
     pub standby_low_on_space: bool,
+    /// An acceptor that the others outvote gets cleaning too. It may lie, so it pauses no pass.
+    pub is_acceptor_cramped: bool,
     /// Whether commands are kept from this run, since they wait for cleaning.
     pub holds_clients: bool,
     /// On the disks that the log depends on. If there is none, `chunk` must be None.
@@ -301,7 +302,8 @@ impl Executor {
             before,
             after: self.tx.totals(),
             history_bytes: self.history_bytes,
-            is_tight: work.low_on_space || work.standby_low_on_space,
+            is_tight: work.low_on_space || work.standby_low_on_space || work.is_acceptor_cramped,
+            pauses_redeal: work.low_on_space || work.standby_low_on_space,
             is_room_wanted: !self.refused.is_empty() && !work.room.is_critical,
         };
         // In slots after the commands', so that no reply waits for a chunk's bytes.

@@ -425,9 +425,8 @@ impl Proposer {
             low_on_space: shortage.stops_puts,
             history_due_bytes: shortage.history_due_bytes,
             holds_clients,
-            standby_low_on_space: shortage.is_low
-                || cx.peers.any_is_low_on_space(cx.now)
-                || is_acceptor_cramped,
+            standby_low_on_space: shortage.is_low || cx.peers.any_is_low_on_space(cx.now),
+            is_acceptor_cramped,
             room,
         };
         self.runs.start((writes, work), credit_bytes, leader, cx);

@@ -94,6 +94,8 @@ pub(crate) struct Run {
     pub history_bytes: u64,
     /// Whether any node is low on space.
     pub is_tight: bool,
+    /// Whether that rests on more than the word of acceptors that may lie.
+    pub pauses_redeal: bool,
     /// Whether puts were refused, and no client would have to wait for a pass.
     pub is_room_wanted: bool,
 }
@@ -294,7 +296,15 @@ mod tests {
 
     fn run(before: Totals, after: Totals) -> Run {
         let now = SystemTime::UNIX_EPOCH;
-        Run { now, before, after, history_bytes: 0, is_tight: false, is_room_wanted: false }
+        Run {
+            now,
+            before,
+            after,
+            history_bytes: 0,
+            is_tight: false,
+            pauses_redeal: false,
+            is_room_wanted: false,
+        }
     }
 
     /// DK2.

@@ -70,11 +70,14 @@ impl Rewriter {
         Ok(batches)
     }
 
-    fn earn_credit(&mut self, Run { now, after, is_tight, .. }: Run) {
+    fn earn_credit(&mut self, Run { now, after, pauses_redeal, .. }: Run) {
         let elapsed = self.last_run.replace(now).and_then(|last| now.duration_since(last).ok());
-        self.tight_for =
-            if is_tight { self.tight_for + elapsed.unwrap_or_default() } else { Duration::ZERO };
-        if is_tight && self.tight_for < PAUSE_FOR_ROOM_MAX {
+        self.tight_for = if pauses_redeal {
+            self.tight_for + elapsed.unwrap_or_default()
+        } else {
+            Duration::ZERO
+        };
+        if pauses_redeal && self.tight_for < PAUSE_FOR_ROOM_MAX {
             return;
         }
         let rate = self.options.redeal_pace.bytes_per_second(after.value_bytes + after.log_bytes);

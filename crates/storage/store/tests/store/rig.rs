@@ -175,6 +175,7 @@ impl Rig {
             low_on_space: self.low_on_space,
             history_due_bytes: if self.low_on_space { u64::MAX } else { 0 },
             standby_low_on_space: false,
+            is_acceptor_cramped: false,
             holds_clients: false,
             room: Default::default(),
         }

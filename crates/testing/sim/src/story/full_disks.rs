@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use config::Tuning;
+use liar::{Lie, Plot};
 use paxos::{AcceptorId, KeeperId, Sharing};
 use segments::{Claim, Disk};
 use store::Pass;
@@ -122,6 +123,23 @@ fn a_disk_that_is_barely_low_costs_only_the_oldest_history() {
         assert!(story.oldest_revision() < revision, "all history is gone");
         assert!(!is_low(&mut story.world), "too little is gone");
     }
+}
+
+#[test]
+fn a_liar_that_claims_to_be_low_pauses_no_pass() {
+    let mut story = calm(small_files(1, RESERVE_BYTES), |scenario| {
+        scenario.store.redeal_pace = config::Pace::fixed(5000);
+        (scenario.store.batch_bytes_max, scenario.workload.pause_max) = (200, 5 * MS);
+    });
+    story.require_service("the first start");
+    story.enlist(3, Plot::always(&[Lie::LowOnSpace]));
+    (40..48).for_each(|key| story.put(key));
+    story.wait(1000 * MS);
+    let end = story.world.cx.oracle.votes.end();
+    story.world.ask_for_a_pass(Pass::Values);
+    story.wait(10_000 * MS);
+    let leader = usize::from(story.leader().0);
+    assert!(story.world.keepers[leader].usage().unwrap().dealt_from >= end, "the pass has paused");
 }
 
 /// TE1.

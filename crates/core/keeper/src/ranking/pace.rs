@@ -99,4 +99,20 @@ mod tests {
         };
         assert_eq!([1, 8].map(is_outrun), [false, true]);
     }
+
+    #[test]
+    fn only_a_leader_that_once_kept_pace_yields() {
+        let tick = Duration::from_millis(50);
+        let yields = |calm_scores: u32| {
+            let (mut pace, mut ticks, mut rival) = (Pace::default(), 0, Score::default());
+            for score in 0..calm_scores + 100 {
+                ticks += if score < calm_scores { 1 } else { 8 };
+                rival.number = ticks.into();
+                pace.observe([rival].into_iter(), true, tick, tick * ticks);
+            }
+            assert!(pace.is_outrun());
+            pace.yields_to(&rival)
+        };
+        assert_eq!([0, 50].map(yields), [false, true]);
+    }
 }

@@ -92,13 +92,10 @@ fn a_pass_that_makes_the_disks_low_costs_no_history_and_no_put() {
         story.require("the pass to make the disks low", is_low);
         story.send(Operation::Put { key: 100, bytes: 10 });
         story.wait(100_000 * MS);
-        assert!(story.has_record(100), "{small:?}, {pass:?}");
-        // It pauses for 30 s each time that it makes a disk low again, which it can with each file.
-        let leader = usize::from(story.leader().0);
-        story.require_paced("the pass to end", 7 * 30_000 * MS, |world| {
-            world.keepers[leader].usage().unwrap().pass.is_none()
-        });
         assert_eq!(story.oldest_revision(), oldest, "{small:?}, {pass:?}");
+        assert!(story.has_record(100), "{small:?}, {pass:?}");
+        let leader = usize::from(story.leader().0);
+        assert_eq!(story.world.keepers[leader].usage().unwrap().pass, None);
     }
 }
 
@@ -687,16 +684,12 @@ impl Story {
     }
 
     fn require_refused_puts_to_take_no_slot(&mut self, key: u8) {
-        // The history may go just then. Its cleaning takes slots, and makes room for a few puts.
-        let has_stood_still = (0..20).any(|_| {
-            let end = self.world.cx.oracle.votes.end();
-            for _ in 0..50 {
-                self.send(Operation::Put { key, bytes: RECORD_BYTES });
-                self.wait(10 * MS);
-            }
-            self.world.cx.oracle.votes.end() == end
-        });
-        assert!(has_stood_still, "refused puts take slots");
+        let end = self.world.cx.oracle.votes.end();
+        for _ in 0..50 {
+            self.send(Operation::Put { key, bytes: RECORD_BYTES });
+            self.wait(10 * MS);
+        }
+        assert_eq!(self.world.cx.oracle.votes.end(), end);
     }
 
     /// Sends several reserves' worth of commands that free nothing, faster than they can be cleaned.

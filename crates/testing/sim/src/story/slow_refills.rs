@@ -61,8 +61,6 @@ fn a_leader_is_sent_each_copy_once() {
 #[test]
 fn a_leader_is_sent_each_fragment_once() {
     require_no_copies(1, late(1300 * MS), |story| {
-        // With fewer values, the answers to challenges in the longer run can pass for copies.
-        (ARCHIVED..2 * ARCHIVED).for_each(|key| story.put(key));
         story.trim();
         let keeper = Node::Keeper(story.leader());
         story.world.kill(keeper);

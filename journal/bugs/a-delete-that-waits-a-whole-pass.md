@@ -40,3 +40,5 @@ at 250 million records a pass takes ten minutes, so a client that deletes 1 MiB 
 
 **Cost.** Clients can spend up to a quarter more in one pass, and a large delete that is refused has been executed first.
 Large deletes stay rationed, at 8 MiB for each pass by default. More would spend the room that the pass needs in order to end.
+
+**Still open.** So a second large delete waits as before. `one_large_delete_does_not_hold_another_large_one_past_its_deadline` is expected to fail.

@@ -9,3 +9,8 @@
 **Fix.** It goes by the committed configuration if that is newer, asks that one's keepers for the next, and begins a new try once a shard's addresses have changed.
 
 **Test.** `TestABackupFollowsItsKeepersToNewMachines`. **Cost.** The backup pauses for two seconds at each step of a move. It asks every five seconds, so if all keepers are replaced quicker than that, only its file can tell it.
+
+## An edit that was not applied (TU1)
+
+An independent check of that fix found that a follower then also went by an edit of its file that nobody had applied, and so left its keepers for addresses where none was.
+It now reads its file again only once that has a later version. Test: `an_edit_of_the_file_moves_no_keeper_until_it_is_applied`.

@@ -59,12 +59,14 @@ impl LatestConfiguration {
             .is_ok_and(|it| config::is_upgraded(it.protocol))
     }
 
-    /// An editor may be saving the file just now, so one that is not valid is passed over.
+    /// An editor may be saving the file just now, so one that is not valid is passed over. So is one
+    /// of the same version, whose edits are not applied.
     pub async fn reread(&mut self) {
         if let Ok(text) = tokio::fs::read_to_string(self.file.path()).await
             && text != self.file.text()
             && let Ok(file) = Cluster::parse(&text, self.file.path())
             && file.id == self.file.id
+            && file.version > self.file.version
         {
             self.file = file;
         }
@@ -136,5 +138,31 @@ impl Plan {
             say,
         )?;
         Ok(text.and_then(|text| Cluster::parse(&text, cluster.path()).ok()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use config::DevCluster;
+    use paxos::{ClusterId, Sharing};
+
+    use super::*;
+
+    /// TU1
+    #[tokio::test]
+    async fn an_edit_of_the_file_moves_no_keeper_until_it_is_applied() {
+        let text = |base_port| {
+            DevCluster { id: ClusterId(1), base_port, sharing: Sharing::Ssms, wan: false }.to_toml()
+        };
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("cluster.toml");
+        let first = Cluster::parse(&text(1000), &path).unwrap();
+        let mut latest = LatestConfiguration::new(&first);
+        let applied = text(2000).replace("version = 0", "version = 1");
+        for (edited, has_moved) in [(text(2000), false), (applied, true)] {
+            std::fs::write(&path, edited).unwrap();
+            latest.reread().await;
+            assert_eq!(latest.have_keepers_moved_from(&first), has_moved);
+        }
     }
 }

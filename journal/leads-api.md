@@ -48,3 +48,10 @@ Independent checks ended their reports with leads that they had no time for. The
 | The proxy's cache gives erased records to `serializable` reads | True by reading: it asks no keeper, and only a write through it drops an answer. No keeper can reach that cache, so the manual lists it among what is not erased. It was not run. |
 | A watch through the proxy fails with `no leader` in an outage | By reading, that is the proxy's own read, by which it checks a new watch's rights. The client is told. It was not run. |
 | A Revoke at another keeper times out in a failover | True by reading, and [open](bugs/forwarded-writes-in-doubt.md#a-revoke). It was not run. |
+
+## From the last checks of these fixes
+
+Each is from reading, and was not reached.
+
+- A JSON watch that always has events ready may outlive its `Grpc-Timeout`.
+- In the Node example, `keepaliveOnce` retries a failed grant's stored error, and leases from `namespace()` miss the retry.

@@ -43,3 +43,11 @@
 | K147 | [Fixed before](bugs/an-entry-without-a-generation.md). |
 | K163 | [Fixed before](bugs/a-place-away-at-the-start.md). A hung keeper's delay of 16 s is documented. |
 | K164 | [Fixed before](bugs/audit-pages-of-a-cleared-load.md). |
+
+## From the last check of these fixes
+
+Each is from reading, and was not reached.
+
+- `sift_queue` reads only the first `FOLDED_ROWS` rows, so on held disks an `audit` that succeeds could lack the end of a longer queue.
+- A follower may leave its keepers after a change of their addresses is applied, and before they restart.
+- 0.2.0 ignores `calls.unstored`, and a crash under it leaves `calls.unbroken` in place. A restart on a full disk deletes the adopted file before its events are stored.

@@ -218,6 +218,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [A shard without a leader needed no room](a-leaderless-shard-needed-no-room.md)
 - [`restore --prefix` granted a year's lease for a minute (BK9)](a-lease-granted-again-for-a-minute.md)
 - [TA5: `rebalance` left writes in doubt, and failed reads, with no fault](a-leaver-left-calls-unanswered.md)
+- [An acceptor that claimed to be low on space paused a redeal](a-liar-paused-a-redeal.md)
 - [A Lock was said to be applied, and was not held (TD2)](a-lock-applied-but-not-held.md)
 - [A Lock with a request id was taken after its deadline, and kept (TH4)](a-lock-taken-after-its-deadline.md)
 - [A Lock with short tries and one id never got a free lock (TH7)](a-lock-that-replayed-every-try.md)

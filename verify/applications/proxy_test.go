@@ -60,7 +60,7 @@ func patientInShard1(t *testing.T, client *clientv3.Client) string {
 // TB1
 func TestAnIDPassesTheProxyInTheToken(t *testing.T) {
 	t.Parallel()
-	c := cluster.ForTest(t, cluster.Options{})
+	c := cluster.ForTest(t, cluster.Options{AsInit: true, Shards: 2})
 	proxied := throughProxy(t, c)
 	for range 3 {
 		await(t, func(ctx context.Context) error {

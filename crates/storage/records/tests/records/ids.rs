@@ -525,9 +525,13 @@ fn a_leader_whose_clock_is_years_behind_takes_new_ids() {
 /// K142
 #[test]
 fn stray_ids_of_long_ago_do_not_close_the_gap_that_clocks_have_jumped_over() {
-    let mut rig = Rig::new(FOREVER);
     // Until the upgrade, the ledger's spans decide alone.
-    rig.lead_with(Records::new(FOREVER).with_upgrade(|| false));
+    [false, true].into_iter().for_each(jump_after_stray_ids);
+}
+
+fn jump_after_stray_ids(is_upgraded: bool) {
+    let mut rig = Rig::new(FOREVER);
+    rig.lead_with(Records::new(FOREVER).with_upgrade(move || is_upgraded));
     let (truth, year) = (rig.now + 40 * 365 * 24 * HOUR, 365 * 24 * HOUR);
     rig.now = truth;
     rig.execute([30, 20, 10, 0].map(|it| put_made_at(truth - it * year)).into());

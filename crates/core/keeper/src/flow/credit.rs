@@ -14,7 +14,6 @@ use store::ClientId;
 
 use super::budget::{Budget, Sample};
 use super::held_bytes::HeldBytes;
-use super::queue::is_small;
 use super::window::WINDOW_BYTES_MIN;
 use crate::messages::Wait;
 
@@ -33,6 +32,13 @@ const QUEUED_BYTES: f64 = (512 << 10) as f64;
 
 /// Thirty records. What passes is not paced, so it is little beside a busy keeper's credit.
 const PASSING_BYTES_MAX: usize = 256 << 10;
+
+pub(super) const SMALL_BYTES_MAX: usize = 32 << 10;
+
+/// Small writes pass large ones: in a keeper's queue, for the credit, and in the leader's queue.
+pub(crate) fn is_small(weight: usize) -> bool {
+    weight <= SMALL_BYTES_MAX
+}
 
 pub(crate) struct Credit {
     budget: Budget,

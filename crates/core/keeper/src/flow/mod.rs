@@ -10,10 +10,10 @@ mod queue;
 mod throttle;
 mod window;
 
-pub(crate) use credit::{CREDIT_BYTES_MIN, Credit, Ticket};
+pub(crate) use credit::{CREDIT_BYTES_MIN, Credit, Ticket, is_small};
 pub use held_bytes::HeldBytes;
 pub(crate) use held_bytes::is_full;
 pub(crate) use overload::Overload;
-pub(crate) use queue::{Queue, Waiting, is_small};
+pub(crate) use queue::{Queue, Waiting};
 pub(crate) use throttle::{CatchUpThrottle, Laggards, Node};
 pub(crate) use window::{WINDOW_BYTES_MIN, Window};

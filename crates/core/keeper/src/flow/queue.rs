@@ -10,16 +10,11 @@ use std::time::Duration;
 
 use store::ClientId;
 
-use super::credit::Credit;
+use super::credit::{Credit, SMALL_BYTES_MAX, is_small};
 use crate::messages::{RequestId, Write};
 
 /// So much of its share a connection may save up: a few records.
-const SAVED_BYTES_MAX: u64 = 32 << 10;
-
-/// Small writes pass large ones: here, for the credit, and in the leader's queue.
-pub(crate) fn is_small(weight: usize) -> bool {
-    weight as u64 <= SAVED_BYTES_MAX
-}
+const SAVED_BYTES_MAX: u64 = SMALL_BYTES_MAX as u64;
 
 pub(crate) struct Waiting {
     pub write: Write,

@@ -178,6 +178,12 @@ impl Term {
         matches!(&self.stage, Stage::Serving { proposer, .. } if proposer.is_slowing_writes())
     }
 
+    /// When a recent run began that did the housekeeping, and has committed.
+    pub fn settled_at(&self) -> Option<Duration> {
+        let Stage::Serving { proposer, .. } = &self.stage else { return None };
+        proposer.settled_at()
+    }
+
     pub fn is_window_full(&self, now: Duration) -> bool {
         self.budget(now).1 == Some(Brake::Commits)
     }

@@ -436,13 +436,9 @@ impl Proposer {
             () => Awaited::Executor,
         }
     }
-}
 
-impl super::Term {
-    /// When a recent run began that did the housekeeping, and has committed.
     pub fn settled_at(&self) -> Option<Duration> {
-        let super::Stage::Serving { proposer, .. } = &self.stage else { return None };
-        proposer.settled_at
+        self.settled_at
     }
 }
 

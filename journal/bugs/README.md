@@ -201,6 +201,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [The Go example gave up new leases at a frozen keeper (TP3)](a-first-renewal-in-go.md)
 - [One client's flood or trickle pushed the others out of the audit trail (K127, K127b)](a-flood-that-emptied-the-trail.md)
 - [A full place was never pruned (TJ1)](a-full-place-was-never-pruned.md)
+- [`inspect` called a journal's headers scraps](a-journals-headers-were-scraps.md)
 - [K158: an overloaded keeper on a very thin link saved nothing](a-keeper-behind-one-megabit.md)
 - [TA4: a keeper exited when a shard came back to it during a long read](a-keeper-locked-itself-out.md)
 - [A rotation that was killed left a disk key behind](a-key-in-an-unfinished-file.md)

@@ -4,6 +4,7 @@
 use std::ops::Range;
 
 use crate::frame::{HEADER_BYTES, Header};
+use crate::journal;
 use crate::table::Table;
 
 pub struct Piece {
@@ -12,7 +13,7 @@ pub struct Piece {
 }
 
 pub enum PieceKind {
-    /// The header of the entry that follows.
+    /// The header of the entry that follows. In a journal, it includes that of their record.
     Header,
     /// All entries below `synced` were durable when this one was written.
     Entry { number: u64, synced: u64 },
@@ -33,8 +34,9 @@ pub fn carve(file: &[u8]) -> Vec<Piece> {
     // A file full of headers that each claim the rest of it would otherwise take quadratic time.
     let mut patience_bytes = 8 * file.len();
     while let Some((start, header)) = Header::next_intact(file, at, &mut patience_bytes) {
+        let record_bytes = journal::header_bytes_ending(&file[at..start]).unwrap_or(0);
         (at, next_number) = (start + header.frame_bytes(), header.number.wrapping_add(1));
-        add(start, PieceKind::Other);
+        add(start - record_bytes, PieceKind::Other);
         add(start + HEADER_BYTES, PieceKind::Header);
         add(at, PieceKind::Entry { number: header.number, synced: header.synced });
     }

@@ -15,6 +15,7 @@ mod recovery;
 
 use std::sync::{Arc, mpsc};
 
+pub(crate) use self::record::header_bytes_ending;
 pub use self::record::is_journal;
 use self::record::{Part, Record};
 pub use self::recovery::{as_replayed, replay};

@@ -54,6 +54,12 @@ pub fn is_journal(name: &str) -> bool {
     salt_of(name).is_some()
 }
 
+/// The length of the record's header that `bytes` end with, whichever journal it was written for.
+pub fn header_bytes_ending(bytes: &[u8]) -> Option<usize> {
+    let header = bytes.last_chunk::<HEADER_BYTES>().filter(|it| it.starts_with(&MAGIC))?;
+    Record::parse(header).map(|_| HEADER_BYTES)
+}
+
 impl Record {
     /// `bytes` are the entries, and the values if they are copied.
     pub fn encode(&self, bytes: [&[u8]; 2], salt: Salt, offset: u64, block_bytes: usize) -> Blocks {

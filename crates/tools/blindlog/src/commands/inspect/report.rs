@@ -68,7 +68,7 @@ fn holdings(tally: &Tally) -> String {
 
 fn accounts(tally: &Tally) -> String {
     let parts = [
-        (tally.shares.bytes(), "shares"),
+        (tally.shares.bytes() + tally.copied_share_bytes, "shares"),
         (tally.fragments.bytes, "fragments of large values"),
         (tally.label_bytes, "their labels, lengths, offsets and checksums"),
         (tally.hard_state_bytes, "hard states, two copies of each"),

@@ -23,6 +23,7 @@ pub struct Tally {
     pub vanished_files: usize,
     /// With the shares' and fragments' own, these add up to the files' lengths.
     pub hard_state_bytes: u64,
+    pub copied_share_bytes: u64,
     pub label_bytes: u64,
     pub zero_bytes: u64,
     pub scrap_bytes: u64,
@@ -65,7 +66,8 @@ impl Tally {
                     holdings.or_default().hard_state.get_or_insert(*hard_state);
                 }
                 Exhibit::Share { entry, .. } if self.seen_shares.is_copy(&entry.share) => {
-                    self.label_bytes += length;
+                    self.copied_share_bytes += entry.share.body.len() as u64;
+                    self.label_bytes += length - entry.share.body.len() as u64;
                 }
                 Exhibit::Share { entry, synced } => {
                     self.label_bytes += length - entry.share.body.len() as u64;

@@ -50,7 +50,7 @@ This rule erased history too early, and [another](clock-behind.md) has taken its
 
 Found by the author of the fix, by reading. A clock that was ahead, followed by an outage of all keepers, gives the very readings of a clock that fell back and was put right, wholly or in part.
 If the outage is longer than a sixteenth of the error it is taken for the second. History then stays longer by the outage, the error or one age, whichever is least.
-`TestAnOutageAsLongAsTheClocksErrorCounts` shows it, and is expected to fail.
+That is [fixed where the same machine leads again without a reboot](a-start-with-the-clocks-ahead.md#an-outage-is-measured-by-the-uptime-op11).
 
-No rule can get both right, since a keeper that has restarted has no other measure of the time that it was down. To count every leap that comes with a new term was rejected:
+Elsewhere no rule can get both right, since the leader has no other measure of the time that it was down. To count every leap that comes with a new term was rejected:
 one keeper with a dead clock would then erase all history as it hands over to another. That is likelier, and cannot be undone, while a Compact ends this at once.

@@ -26,12 +26,12 @@ func TestTimeWithoutALeaderCountsAfterTheClockWasSetBack(t *testing.T) {
 	})
 }
 
-// OP11: as above, but no keeper sees the outage.
+// OP11: as above, but only the uptime of their machine shows the outage.
 func TestAnUnseenOutageCountsAfterTheClockWasSetBack(t *testing.T) {
 	outageAfterASetback(t, 365*24*time.Hour, killKeepers)
 }
 
-// No keeper runs during the outage, so none can tell it from a clock that is set.
+// The wall clock alone reads like one that fell behind and was put right.
 func TestAnOutageAsLongAsTheClocksErrorCounts(t *testing.T) {
 	outageAfterASetback(t, setbackAge+4*time.Second, killKeepers)
 }

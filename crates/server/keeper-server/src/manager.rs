@@ -169,6 +169,7 @@ impl ShardManager {
                 sealer: dealing::Sealer::new(cluster.sharing, cluster.quorums()),
                 keyring: self.factory.keyring.clone(),
                 derive: machine.derive(),
+                uptime: store::Uptime::now,
                 ..store::Options::new(cluster.id, shard, &tuning)
             }
             .among(

@@ -10,13 +10,14 @@
 //! may undo an earlier fall.
 //!
 //! A leap that no keeper has seen pass counts for dates, and ages no history: after a start of all
-//! keepers, nothing tells an outage from clocks that are ahead.
+//! keepers, only the uptime of the machine that took the reading tells an outage from clocks that
+//! are ahead.
 
 use std::ops::Range;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
-use store::{Error, Row, Transaction, View};
+use store::{Error, Row, Transaction, Uptime, View};
 
 use crate::rows::{CLOCK, Counters, Stamp, Version, encode, inconsistent};
 
@@ -34,7 +35,7 @@ const FALL_DIVISOR: u64 = 16;
 const GAPS_MAX: usize = 64;
 
 /// Its row exists only while the sweep has versions to pass. All fields are in seconds.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Clock {
     /// What the leader's clock last read.
     reading: u64,
@@ -44,10 +45,13 @@ pub struct Clock {
     fall: u64,
     /// How soon the next reading is due, by the `history_age` of the leader that took this one.
     step: u64,
-    /// The dates that no keeper has seen pass, ascending. If there are any, they follow the other
-    /// fields in the row, where release 0.2.0 ignores them.
+    /// The dates that no keeper has seen pass, ascending. This field and the next follow the others
+    /// in the row, where release 0.2.0 ignores them, and drops them with its next reading.
     #[serde(skip)]
     gaps: Vec<Range<u64>>,
+    /// When the reading was taken.
+    #[serde(skip)]
+    taken_at: Option<Uptime>,
 }
 
 impl Clock {
@@ -55,7 +59,7 @@ impl Clock {
     pub fn date_for_writing(tx: &mut Transaction, age: Duration) -> Result<u64, Error> {
         let now = seconds(tx.now());
         let Some(mut clock) = Self::load(tx)? else {
-            Self { reading: now, offset: 0, fall: 0, step: step(age), gaps: Vec::new() }.save(tx);
+            Self { reading: now, step: step(age), ..Self::default() }.save(tx);
             return Ok(now);
         };
         clock.advance(tx, age)
@@ -96,10 +100,15 @@ impl Clock {
         })
     }
 
-    /// Takes note that the date has gone on over `dates` at once.
-    fn note_leap(&mut self, dates: Range<u64>, since_last_run: Option<Duration>, age: Duration) {
-        // The last run was less than a step after the reading.
-        let seen = since_last_run.map_or(0, |since| since.as_secs().saturating_add(self.step));
+    /// The least time since the newest version, by the uptime. Leaders whose clocks are a little
+    /// behind go on writing for some steps without a new reading.
+    fn passed_at_least(&self, tx: &Transaction) -> u64 {
+        let passed = self.taken_at.and_then(|then| tx.uptime()?.since(then)).unwrap_or_default();
+        passed.as_secs().saturating_sub(self.at_once_max() + self.step)
+    }
+
+    /// Takes note that the date has gone on over `dates` at once, of which so much was `seen`.
+    fn note_leap(&mut self, dates: Range<u64>, seen: u64, age: Duration) {
         let mut gap = dates.start.saturating_add(seen)..dates.end;
         if gap.end.saturating_sub(gap.start) > self.at_once_max() + self.step {
             let is_full = self.gaps.len() >= GAPS_MAX;
@@ -120,19 +129,20 @@ impl Clock {
                 self.reading = self.reading.max(reading);
             }
             let last_date = self.reading.saturating_add_signed(self.offset);
-            self.take_reading(now, tx.since_last_run());
-            self.note_leap(
-                last_date..now.saturating_add_signed(self.offset),
-                tx.since_last_run(),
-                age,
-            );
+            let seen = match tx.since_last_run() {
+                // The last run was less than a step after the reading.
+                Some(since) => since.as_secs().saturating_add(self.step),
+                None => self.passed_at_least(tx),
+            };
+            self.take_reading(now, tx.since_last_run(), seen);
+            self.note_leap(last_date..now.saturating_add_signed(self.offset), seen, age);
             self.step = step(age);
             self.save(tx);
         }
         Ok(now.saturating_add_signed(self.offset))
     }
 
-    fn take_reading(&mut self, now: u64, since_last_run: Option<Duration>) {
+    fn take_reading(&mut self, now: u64, since_last_run: Option<Duration>, seen: u64) {
         if self.reading > now + self.at_once_max() {
             let fall = self.reading - now;
             self.fall += fall;
@@ -145,6 +155,7 @@ impl Clock {
                 Some(since) if since.abs_diff(leap) <= self.step + 1 => 0,
                 Some(since) if since < leap / 2 => leap - since,
                 _ if leap <= self.fall / FALL_DIVISOR => 0,
+                None => leap.saturating_sub(seen).min(self.fall),
                 _ => leap.min(self.fall),
             };
             self.fall = self.fall.saturating_sub(set_by);
@@ -164,13 +175,18 @@ impl Clock {
     fn decode(row: Option<Row>) -> Result<Option<Self>, Error> {
         let decode = |head: &[u8]| match postcard::take_from_bytes(head)? {
             (clock, []) => Ok(clock),
-            (clock, gaps) => postcard::from_bytes(gaps).map(|gaps| Self { gaps, ..clock }),
+            (clock, rest) => {
+                postcard::from_bytes(rest).map(|(gaps, taken_at)| Self { gaps, taken_at, ..clock })
+            }
         };
         row.map(|row| decode(row.head()).map_err(|_| inconsistent())).transpose()
     }
 
     fn save(&self, tx: &mut Transaction) {
-        let head = if self.gaps.is_empty() { encode(self) } else { encode(&(self, &self.gaps)) };
+        let head = match tx.uptime() {
+            None if self.gaps.is_empty() => encode(self),
+            taken_at => encode(&(self, &self.gaps, taken_at)),
+        };
         tx.put(CLOCK, &head, Default::default());
     }
 }

@@ -70,6 +70,7 @@ pub use rows::KEY_BYTES_MAX;
 pub use salvage::{LEAP_END_MIN, leap_over};
 pub use sealing::Sealing;
 pub use shard_key::shard_key;
+pub use store::Uptime;
 pub use sweep::Retention;
 pub use validate::WRITE_BYTES_MAX;
 

@@ -162,7 +162,8 @@ impl Executor {
         rng: StdRng,
     ) -> Self {
         let progress = Progress::in_steps_of(STEP_KEYS);
-        let tx = Transaction::new(reader.snapshot(), Some(rng)).reporting_to(&progress);
+        let mut tx = Transaction::new(reader.snapshot(), Some(rng)).reporting_to(&progress);
+        tx.uptime = options.uptime;
         let rewriter = Rewriter::new(options.clone(), tx.totals());
         Self {
             reader,

@@ -61,6 +61,7 @@ mod sparse;
 mod tenure;
 mod totals;
 mod transaction;
+mod uptime;
 mod v8;
 mod value_files;
 mod value_format;
@@ -101,6 +102,7 @@ pub use space::{IndexSize, room_to_join_bytes};
 pub use tenure::Tenure;
 pub use totals::{Pass, PassProgress};
 pub use transaction::Transaction;
+pub use uptime::Uptime;
 pub use value_search::{FoundValues, ValueSearch};
 pub use warmer::Warmer;
 

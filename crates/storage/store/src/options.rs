@@ -4,7 +4,7 @@ use config::{Pace, Tuning};
 use dealing::Sealer;
 use paxos::{ClusterId, ShardId};
 
-use crate::{Account, Cache, Derive, Keyring};
+use crate::{Account, Cache, Derive, Keyring, Uptime};
 
 const MIB: u64 = 1 << 20;
 
@@ -41,6 +41,8 @@ pub struct Options {
     /// The list of live values is not saved for fewer.
     pub unsaved_header_bytes: u64,
     pub derive: Option<Derive>,
+    /// See [`Transaction::uptime`](crate::Transaction::uptime). The default has none.
+    pub uptime: fn() -> Option<Uptime>,
     /// A count of a range visits up to this many rows at either end of it.
     pub counted_rows_max: usize,
     /// How much of the log one job of garbage collection reads, at least.
@@ -86,6 +88,7 @@ impl Options {
             census_step_rows: 1 << 16,
             unsaved_header_bytes: tuning.segment_bytes,
             derive: None,
+            uptime: || None,
             counted_rows_max: (tuning.segment_bytes >> 13).clamp(8, 8192) as usize,
             // Clients wait behind a chunk, in the executor and on every disk.
             gc_job_bytes: (tuning.segment_bytes / 16).clamp(4096, 3 * MIB / 4) as usize,

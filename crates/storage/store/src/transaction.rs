@@ -70,6 +70,7 @@ pub struct Transaction {
     totals: Totals,
     now: SystemTime,
     pub(crate) since_last_run: Option<Duration>,
+    pub(crate) uptime: fn() -> Option<crate::Uptime>,
     pub(crate) tenure: Option<crate::Tenure>,
     low_on_space: bool,
     pub(crate) unwanted_history_bytes: u64,
@@ -280,6 +281,11 @@ impl Transaction {
         self.since_last_run
     }
 
+    /// Of the leader's machine. It measures time across a restart, and takes two reads of files.
+    pub fn uptime(&self) -> Option<crate::Uptime> {
+        (self.uptime)()
+    }
+
     /// Of the executor. None in a rehearsal, whose writes and reply are thrown away.
     pub fn tenure(&self) -> Option<crate::Tenure> {
         self.tenure
@@ -386,6 +392,7 @@ impl Transaction {
             committed,
             now: SystemTime::UNIX_EPOCH,
             since_last_run: None,
+            uptime: || None,
             tenure: None,
             low_on_space: false,
             unwanted_history_bytes: 0,

@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use etcd_proto::ErasuresResponse;
 use parking_lot::Mutex;
+use records::Uptime;
 use transfer::Source;
 
 use crate::Time;
-use crate::uptime::Uptime;
 
 /// Calls go to the keepers in turn, so this is three from each.
 pub const READINGS: usize = 9;

@@ -9,13 +9,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use records::Uptime;
 use serde::{Deserialize, Serialize};
 use transfer::{Erasures, Landmark};
 
 use crate::Time;
 use crate::pack::{Contents, Pack};
 use crate::setbacks::Setbacks;
-use crate::uptime::Uptime;
 
 pub type Id = [u8; 16];
 

@@ -39,7 +39,6 @@ mod setbacks;
 mod tests;
 mod time;
 mod trail;
-mod uptime;
 mod verify;
 mod writer;
 

@@ -14,6 +14,7 @@ use config::Cluster;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, join_all, select_all, try_join_all};
 use paxos::ClusterId;
+use records::Uptime;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -28,7 +29,6 @@ use crate::lineage::Lineage;
 use crate::notes::Notifier;
 use crate::place::NoFolder;
 use crate::prune::prune;
-use crate::uptime::Uptime;
 use crate::{Archive, Entry, Owners, Place, Refusal, Say, Spans, Time, spawn};
 
 const ENTRY_INTERVAL: Duration = Duration::from_secs(1);

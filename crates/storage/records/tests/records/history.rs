@@ -7,7 +7,7 @@ use bytes::Bytes;
 use etcd_proto::{RangeRequest, RangeResponse};
 use prost::Message;
 use records::{History, Rejection, Request, Retention};
-use store::{Row, Scan, Snapshot, View};
+use store::{Row, Scan, Snapshot, Uptime, View};
 
 use crate::rig::*;
 
@@ -160,6 +160,56 @@ fn starts_with_the_clocks_ahead_cost_no_history() {
             rig.settle();
         }
         assert_history_lasts_an_hour(&mut rig, 15);
+    }
+}
+
+fn set_uptime(boot: u128, minutes: u32) {
+    UPTIME.set(Some(Uptime { boot, since_boot: minutes * MINUTE }));
+}
+
+/// All keepers are down for longer than the age, and the next leader runs on the machine `boot`.
+fn assert_an_outage_counts(boot: u128) {
+    for (ahead, outage) in [(0, 65), (10, 65), (65, 65), (100, 65), (500_000, 65), (500_000, 900)] {
+        set_uptime(1, 7);
+        let mut rig = rig_after_a_setback(ahead);
+        rig.now += outage * MINUTE;
+        set_uptime(boot, 7 + outage);
+        rig.settle();
+        assert_eq!(rig.value_at("k", 2), Err(Rejection::Compacted), "the outage did not count");
+    }
+}
+
+/// OP11.
+#[test]
+fn an_outage_counts_on_the_machine_that_led() {
+    assert_an_outage_counts(1);
+}
+
+/// Open bug OP11.
+#[test]
+#[should_panic(expected = "the outage did not count")]
+fn an_outage_counts_after_a_reboot_or_on_another_machine() {
+    assert_an_outage_counts(2);
+}
+
+#[test]
+fn no_uptime_lets_a_clock_that_is_ahead_cost_history() {
+    // The same machine after 20 minutes, and one that has been up for long.
+    for (boot, uptime) in [(1, 27), (2, 900_000)] {
+        for (behind, ahead) in [(0, 10), (0, 500_000), (500_000, 0), (100, 100)] {
+            set_uptime(1, 7);
+            let mut rig = Rig::new(Retention { age: 60 * MINUTE, ..FOREVER });
+            let right = rig.now;
+            rig.write_all([put("k", "first")]);
+            rig.now -= behind * MINUTE;
+            rig.write_all([put("k", "second")]);
+            rig.now = right + (20 + ahead) * MINUTE;
+            set_uptime(boot, uptime);
+            rig.settle();
+            rig.since_last_run = Some(MINUTE);
+            wait_minutes(&mut rig, 40);
+            assert_eq!(rig.value_at("k", 2), Ok(Some("first".into())), "{boot} {behind} {ahead}");
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! A keeper with no one to agree with: batches commit when the test says so.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -13,13 +14,18 @@ use paxos::{ClusterId, DealingId, ShardId, Slot, Tag};
 use prost::Message;
 use records::{Budget, Failure, Records, Rejection, Request, Retention};
 use store::gc::Scanner;
-use store::{Executor, Folder, Options, Reader, StateMachine, Store, View, Work};
+use store::{Executor, Folder, Options, Reader, StateMachine, Store, Uptime, View, Work};
 use tempfile::TempDir;
 
 pub const FOREVER: Retention = Retention { age: Duration::MAX, bytes: u64::MAX, grows: false };
 pub const UNLIMITED: Budget = Budget { keys: usize::MAX, response_bytes: usize::MAX };
 
 pub type Outcome = Result<Bytes, Rejection>;
+
+thread_local! {
+    /// Of the machine that the test's rig leads on.
+    pub static UPTIME: Cell<Option<Uptime>> = const { Cell::new(None) };
+}
 
 pub struct Rig {
     pub now: SystemTime,
@@ -69,6 +75,7 @@ impl Rig {
         let store = Folder::lock(folder.path(), options.clone()).unwrap().open().unwrap();
         let (reader, shard) = (store.reader.clone(), options.shard);
         let machine = Arc::new(Records::new(retention));
+        let options = Options { uptime: || UPTIME.get(), ..options };
         let executor = Executor::new(reader.clone(), machine.clone(), options, rand::make_rng());
         Self {
             now: SystemTime::UNIX_EPOCH + Duration::from_secs(1_800_000_000),

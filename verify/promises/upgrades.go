@@ -33,19 +33,25 @@ func upgraded(script func(*run)) func(*run) {
 		}
 		r.mustGiveBack("O10", r.keepers(), "after the upgrade")
 		r.settle()
+		output, ok := r.command(60, "upgrade")
+		if !r.judge("O10", ok, "upgrade: %.300s", output) {
+			panic(abandoned{})
+		}
+		r.settle() // A node that has not heard of it is out of service.
 		r.goBackInVain(r.keepers().any(), r.acceptors().any())
 		script(r)
 	}
 }
 
-// goBackInVain starts the earlier release on folders that today's has opened.
+// goBackInVain starts the earlier release on folders of a cluster that has taken the last step of its upgrade.
 func (r *run) goBackInVain(ns ...*node) {
 	r.kill(ns...)
 	for _, n := range ns {
 		digest := func() string { return shell("cd %s && find . -type f | sort | xargs cksum", n.folder()) }
 		before := digest()
 		output := shell("timeout 20 %s serve --config %s/cluster.toml --node %s 2>&1; echo exit $?", options.earlier, n.dir, n)
-		isRefused := strings.HasSuffix(output, "exit 1") && strings.Contains(output, "format")
+		saysWhy := strings.Contains(output, "format") || strings.Contains(output, "speaks none after")
+		isRefused := strings.HasSuffix(output, "exit 1") && saysWhy
 		r.judge("O5", isRefused && digest() == before, "the earlier release on the folder of %s: %s", n, output)
 	}
 	r.settle()

@@ -258,14 +258,21 @@ impl<V: View> Walk<'_, V> {
         Ok(if is_shown { self.sift(&page).and(link) } else { link })
     }
 
-    /// On full disks they can wait there for long. Under load, the later rows are younger than the search.
+    /// On full disks any number can wait there, and for long.
     fn sift_queue(&mut self) -> Result<()> {
-        for (keeper, sheets) in Queue::of(self.view)?.first_sheets(self.view)?.1 {
-            let sheets = Vec::from_iter(sheets.iter().map(|it| (it.who(), &it.events[..])));
-            let id = u128::from_le_bytes(
-                *digest_of(sheets[0].1).first_chunk().expect("it has 32 bytes"),
-            );
-            self.sift(&Page::compose(&keeper, id, &sheets).2).expect("it was just composed");
+        let mut queue = Queue::of(self.view)?;
+        while queue.first < queue.end {
+            let (end, keepers) = queue.first_sheets(self.view)?;
+            if end == std::mem::replace(&mut queue.first, end) {
+                return Err(malformed());
+            }
+            for (keeper, sheets) in keepers {
+                let sheets = Vec::from_iter(sheets.iter().map(|it| (it.who(), &it.events[..])));
+                let id = u128::from_le_bytes(
+                    *digest_of(sheets[0].1).first_chunk().expect("it has 32 bytes"),
+                );
+                self.sift(&Page::compose(&keeper, id, &sheets).2).expect("it was just composed");
+            }
         }
         Ok(())
     }

@@ -106,6 +106,23 @@ fn a_search_opens_with_the_events_that_are_in_no_page_yet() {
 }
 
 #[test]
+fn a_search_opens_with_more_events_than_one_command_folds() {
+    let mut rig = Rig::new(FOREVER);
+    let many = Vec::from_iter((0..2000).map(|it| format!("{it:0200}"))).join(",");
+    let keys = ('a'..='h').map(|first| format!("{first},{many}"));
+    keys.for_each(|key| _ = send(&mut rig, vec![(&key, put(&key[..1], 0))]));
+    let waiting = |rig: &Rig| {
+        let query = Query { prefix: "h".into(), ..Query::default() };
+        Search { query, pages: 0..0 }.run(&rig.reader.snapshot()).unwrap().pages.len()
+    };
+    assert_eq!(waiting(&rig), 1);
+    let fold = fold_command(&rig);
+    assert!(rig.execute(vec![fold])[0].is_ok());
+    rig.commit();
+    assert_eq!(waiting(&rig), 1, "one command has folded them all");
+}
+
+#[test]
 fn one_large_event_is_worth_a_page_on_a_full_disk() {
     let mut rig = Rig::new(FOREVER);
     let many = Vec::from_iter((0..500).map(|it| format!("b{it}"))).join(",");

@@ -18,10 +18,17 @@ An independent check moved a stopped keeper's folder with `cp`, which lost its u
 
 **Cost.** Each read waits for another thread's `write`, which concurrent reads share. Unstored events take twice the memory, up to 16 MiB more, and the files up to an eighth of `reserve_bytes`.
 
+## An image of the disk's blocks (TR4)
+
+The same check put back such an image, which keeps the inode. The keeper stored the reads of the four seconds before it again, under a new id, and `audit` listed them twice. A power cut could do the same.
+
+A page's id is now a hash of its oldest sheet's number and first event, which the file has too. Pages from the file rank below whole ones by the id's low bits, and `audit` shows only the highest of each hash. No format changes.
+To drop equal lines was rejected, since two reads in one millisecond can be equal. So was binding the file to the boot id, which would trade lines that are doubled for lines that are lost.
+The whole page is the older, so a search reads it first, or within the 500,000 lines that it sorts. Test: `TestAnImageOfAKeepersDiskListsNoReadTwice`.
+
 ## What is still open
 
-The file is not synced, and goes with its disk. `TestAReadIsInTheTrailThoughItsKeeperLosesItsDisk` is expected to fail. A power cut can also leave a file that lacks a page's id, whose calls are then stored twice.
-So does an image of the disk's blocks, which keeps the inode (TR4, from the same check): `an_image_of_the_blocks_brings_no_stored_call_back` is expected to fail.
+The file is not synced, and goes with its disk. `TestAReadIsInTheTrailThoughItsKeeperLosesItsDisk` is expected to fail.
 
 | rejected | why |
 |---|---|

@@ -7,7 +7,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -254,7 +256,41 @@ func requireCallsAfter(t *testing.T, harm func(cluster.Nodes) error) {
 			found = append(found, line.String())
 		}
 	}
-	if !slices.Equal(found, []string{"Range read p/7/dose ok", "Range read q/7/dose denied"}) {
+	answered := []string{"Range read p/7/dose ok", "Range read q/7/dose denied"}
+	if len(found) < len(answered) && slices.Equal(found, answered[:len(found)]) {
+		t.Fatalf("the trail lacks an answered call: %q", found)
+	} else if !slices.Equal(found, answered) {
 		t.Fatalf("the trail has not just the two answered calls: %q", found)
+	}
+}
+
+// TR4. A hard link keeps the file's inode, as an image of the disk's blocks does.
+func TestAnImageOfAKeepersDiskListsNoReadTwice(t *testing.T) {
+	t.Parallel()
+	c := cluster.ForTest(t, cluster.Options{})
+	victim := c.Keepers()[:1]
+	client, err := c.Client(victim...)
+	succeed(t, err)
+	defer client.Close()
+	file, image := filepath.Join(victim[0].Data(), "calls.unstored"), filepath.Join(c.Dir, "image")
+	await(t, client, v3.OpGet("first"), nil)
+	trail(t, c)
+	await(t, client, v3.OpGet("p/imaged"), nil)
+	// The file is gone if a page was due just then, or late if the disk is slow.
+	for os.Link(file, image) != nil {
+		await(t, client, v3.OpGet("p/imaged"), nil)
+	}
+	imaged, err := os.Stat(image)
+	succeed(t, err)
+	await(t, client, v3.OpGet("p/later"), nil)
+	reads := func() []audited {
+		return slices.DeleteFunc(trail(t, c, "--prefix=p/"), func(it audited) bool { return it.Method != "Range" })
+	}
+	stored := reads()
+	victim.Kill()
+	succeed(t, errors.Join(os.Truncate(image, imaged.Size()), os.Rename(image, file), victim.Start(), c.AwaitHealthy()))
+	await(t, client, v3.OpGet("last"), nil)
+	if found := reads(); len(stored) < 2 || !slices.Equal(found, stored) {
+		t.Fatalf("the trail had %v, and has %v", stored, found)
 	}
 }

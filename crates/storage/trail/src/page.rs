@@ -31,7 +31,8 @@ pub struct Who {
 #[derive(Serialize, Deserialize)]
 pub struct Page {
     pub keeper: String,
-    /// Random. A page whose outcome was unknown is sent again, and may then be stored twice.
+    /// Unique. A page whose outcome was unknown is sent again, and may then be stored twice.
+    /// See also [`Page::id_of`].
     pub id: u128,
     /// Each client's [events](Event::all). In the store they are deflated, each client's apart, so
     /// that none can learn another's keys from the size of a page.
@@ -72,6 +73,23 @@ impl Page {
             }
         }
         pages
+    }
+
+    /// Its high bits are a hash of the oldest sheet's number and first event, which never change. Sheets that
+    /// are `adopted` from a file may be the beginnings of some that have been stored since, so the
+    /// low bits rank such pages by their size, and below the whole.
+    pub fn id_of(keeper: &str, sheets: &[Sheet], are_adopted: bool) -> u128 {
+        let oldest = sheets.iter().min_by_key(|it| it.number).expect("no page is empty");
+        let first = Event::all(&oldest.events).next().and_then(Result::ok);
+        let digest = digest_of(&encode(&(keeper, oldest.who(), oldest.number, first)));
+        let hash = u128::from_le_bytes(*digest.first_chunk().expect("it has 32 bytes"));
+        let bytes = sheets.iter().map(|it| it.events.len()).sum::<usize>();
+        hash << u32::BITS | u128::from(if are_adopted { bytes as u32 } else { u32::MAX })
+    }
+
+    /// Of pages with the same first part, only the one with the highest second part counts.
+    pub fn origin_and_rank(&self) -> (u128, u32) {
+        (self.id >> u32::BITS, self.id as u32)
     }
 
     /// Appends the command that stores `sheets`. It takes about a microsecond for each event.

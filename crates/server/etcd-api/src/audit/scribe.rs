@@ -162,12 +162,13 @@ impl Flushes {
     }
 }
 
-/// A start that no stop precedes shows where a crash may have dropped events. `sent` and `waiting`
+/// A start that no stop precedes shows where a crash may have dropped events. `sent` and `unsent`
 /// are what the last run has left.
-async fn run(host: Host, flushes: Flushes, mut sent: Pages, mut waiting: Vec<Sheet>) {
+async fn run(host: Host, flushes: Flushes, mut sent: Pages, unsent: Vec<Sheet>) {
     let (own, mut asked) = (host.recorder().book(Who::default()), flushes.asked.subscribe());
     own.note("KeeperStarted", Outcome::Ok);
-    let (mut pages, mut bytes_min, mut empty_at) = (0, 0, Instant::now());
+    sent.extend(lay_out(&host, &flushes.spool, unsent, true).await);
+    let (mut waiting, mut pages, mut bytes_min, mut empty_at) = (Vec::new(), 0, 0, Instant::now());
     loop {
         let Asked { flush, is_last, marks_start } = *asked.borrow_and_update();
         if bytes_min == 0 || is_last || flush > *flushes.done.borrow() {
@@ -176,12 +177,12 @@ async fn run(host: Host, flushes: Flushes, mut sent: Pages, mut waiting: Vec<She
         waiting.extend(host.recorder().take(bytes_min));
         let has_calls = !sent.is_empty() || waiting.iter().any(|it| *it.who() != Who::default());
         if pages > 0 || marks_start || has_calls {
-            sent.extend(lay_out(&host, &flushes.spool, std::mem::take(&mut waiting)).await);
+            sent.extend(lay_out(&host, &flushes.spool, std::mem::take(&mut waiting), false).await);
             pages += store_all(&host, std::mem::take(&mut sent), pages).await;
             // Only now, since pages overtake each other.
             if is_last {
                 own.note("KeeperStopped", Outcome::Ok);
-                let last = lay_out(&host, &flushes.spool, host.recorder().take(0)).await;
+                let last = lay_out(&host, &flushes.spool, host.recorder().take(0), false).await;
                 store_all(&host, last, pages).await;
             }
         }
@@ -214,11 +215,12 @@ async fn gather(recorder: &Recorder, taken_bytes: usize, empty_at: &mut Instant)
 }
 
 /// The spool has their ids first, so that a search drops those which the next run stores again.
-async fn lay_out(host: &Host, spool: &Spool, sheets: Vec<Sheet>) -> Pages {
+async fn lay_out(host: &Host, spool: &Spool, sheets: Vec<Sheet>, are_adopted: bool) -> Pages {
     let is_upgraded = config::is_upgraded(host.identity().view().protocol());
     let (mut pages, mut last_note) = (Pages::new(), 0);
     for sheets in Page::lay_out(sheets, is_upgraded) {
-        let (page, numbers) = (rand::random(), sheets.iter().map(|it| it.number).collect());
+        let page = Page::id_of(&host.identity().node().name, &sheets, are_adopted);
+        let numbers = sheets.iter().map(|it| it.number).collect();
         last_note = host.recorder().notes().add(|_| Note::Sent { page, sheets: numbers });
         pages.push((page, sheets));
     }

@@ -280,24 +280,6 @@ mod tests {
         );
     }
 
-    /// Open bug TR4. A hard link keeps the inode, as an image of the blocks does.
-    #[test]
-    #[should_panic(expected = "stored calls came back")]
-    fn an_image_of_the_blocks_brings_no_stored_call_back() {
-        let folder = tempfile::tempdir().unwrap();
-        let [path, image] = [UNSTORED, "image"].map(|it| folder.path().join(it));
-        let mut run = Run::begin(&folder);
-        run.call("Range");
-        fs::hard_link(&path, &image).unwrap();
-        let sheets = vec![run.0.take(0)[0].number];
-        run.0.notes().add(|_| Note::Sent { page: 1, sheets });
-        run.0.notes().add(|_| Note::Stored { page: 1 });
-        run.1.write(&run.0.notes().take().0);
-        assert_eq!(Run::begin(&folder).calls(), 0);
-        fs::rename(image, path).unwrap();
-        assert_eq!(Run::begin(&folder).calls(), 0, "stored calls came back");
-    }
-
     #[test]
     fn only_a_stop_that_has_kept_every_call_leaves_the_record_unbroken() {
         let folder = tempfile::tempdir().unwrap();

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, HashSet};
+use std::collections::{BTreeMap, BinaryHeap, HashMap};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{BufWriter, Stdout, Write, stdout};
 use std::net::IpAddr;
@@ -20,7 +20,8 @@ pub struct Lines {
     waiting: BinaryHeap<Reverse<Waiting>>,
     keepers: Vec<Calls>,
     count: u64,
-    pages: HashSet<u128>,
+    /// The highest rank of each [origin](Page::origin_and_rank).
+    pages: HashMap<u128, u32>,
     out: BufWriter<Stdout>,
 }
 
@@ -34,7 +35,8 @@ struct Calls {
 
 /// Lines go by time, and then in the order they were read. A witnessed call has the time at which it
 /// began, so it follows the others of that millisecond.
-type Waiting = (u64, Option<Twin>, u64, String);
+/// Each ends with the origin and rank of its page.
+type Waiting = (u64, Option<Twin>, u64, String, (u128, u32));
 
 /// Whether a write was saved, and at which revision.
 type Knowledge = (bool, i64);
@@ -82,7 +84,7 @@ impl Lines {
             waiting: BinaryHeap::new(),
             keepers: Vec::new(),
             count: 0,
-            pages: HashSet::new(),
+            pages: HashMap::new(),
             out: BufWriter::new(stdout()),
         }
     }
@@ -91,9 +93,11 @@ impl Lines {
     pub fn add(&mut self, pages: &[Page]) -> Result<u64> {
         let mut latest_ms = 0;
         for page in pages {
-            if !self.pages.insert(page.id) {
+            let (origin, rank) = page.origin_and_rank();
+            if self.pages.get(&origin).is_some_and(|&highest| highest >= rank) {
                 continue;
             }
+            self.pages.insert(origin, rank);
             for (who, events) in &page.sheets {
                 for event in Event::all(events) {
                     let event = event?;
@@ -110,7 +114,13 @@ impl Lines {
                     }
                     for line in lines {
                         self.count += 1;
-                        self.waiting.push(Reverse((time_ms, twin, self.count, line)));
+                        self.waiting.push(Reverse((
+                            time_ms,
+                            twin,
+                            self.count,
+                            line,
+                            (origin, rank),
+                        )));
                     }
                 }
             }
@@ -125,7 +135,7 @@ impl Lines {
 
     fn print_down_to(&mut self, left: usize) -> Result<()> {
         while self.waiting.len() > left
-            && let Some(Reverse((time_ms, twin, _, line))) = self.waiting.pop()
+            && let Some(Reverse((time_ms, twin, _, line, (origin, rank)))) = self.waiting.pop()
         {
             let is_outdone = |it: Twin| {
                 self.keepers[it.keeper]
@@ -133,7 +143,8 @@ impl Lines {
                     .get(&(time_ms, it.serial))
                     .is_some_and(|best| best.0 > it.knowledge)
             };
-            if !twin.is_some_and(is_outdone) {
+            // A twin is added only once, so it must stay even if its page is outranked.
+            if !twin.map_or_else(|| self.pages[&origin] > rank, is_outdone) {
                 writeln!(self.out, "{line}")?;
             }
         }

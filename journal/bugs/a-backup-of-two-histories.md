@@ -25,8 +25,14 @@ Counting a note for each entry was rejected: the cluster can be put back between
 
 **Cost.** Under load a follower reads its landmark again every two seconds. A difference stores up to two seconds of values twice, and before `upgrade` all values.
 
-## What is still open
+## Just at the compacted revision
 
 An independent check found that this fix made every run before `upgrade` take a difference, and give up times, while a shard stayed compacted at its last revision (TR1). Nothing is ever proven there.
-So a backup whose notes are not counted goes on from such a revision, as it did (`TestACompactAtTheLastRevisionCostsAnOldClustersBackupNothing`). If that cluster was put back, and has come to just the same
-revision, the histories mix. `TestAnOldClusterIsNotTrustedJustAtItsCompactedRevision` is expected to fail.
+So a backup whose notes are not counted goes on from such a revision, as it did (`TestACompactAtTheLastRevisionCostsAnOldClustersBackupNothing`). That let the histories mix again.
+
+But a shard still shows the changes of the compacted revision itself, and the landmark's check began one later. It now includes them: `TestAnOldClusterIsNotTrustedJustAtItsCompactedRevision`.
+
+## What is still open
+
+A Compact leaves no trace of a delete, so the shard shows nothing of that revision if it has one. To distrust it then would be TR1 for each idle shard whose last write was a delete.
+`TestAnOldClusterIsNotTrustedJustAtACompactedDelete` is expected to fail.

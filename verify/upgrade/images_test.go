@@ -1,6 +1,8 @@
 package upgrade
 
 import (
+	"context"
+	"errors"
 	"strings"
 	"syscall"
 	"testing"
@@ -11,8 +13,13 @@ import (
 // BK21. Before `upgrade` no notes are counted, as in the two seconds between a follower's.
 func TestABackupKeepsNoValueOfALostHistoryThatIsCompactedAway(t *testing.T) { backUpTwoHistories(t, 7) }
 
-// Open bug BK21. The test above is its control.
+// BK21
 func TestAnOldClusterIsNotTrustedJustAtItsCompactedRevision(t *testing.T) { backUpTwoHistories(t, 0) }
+
+// Open bug BK21. The test above is its control.
+func TestAnOldClusterIsNotTrustedJustAtACompactedDelete(t *testing.T) {
+	backUpTwoHistories(t, 0, clientv3.OpDelete("ward/1/spare"))
+}
 
 // TR1
 func TestACompactAtTheLastRevisionCostsAnOldClustersBackupNothing(t *testing.T) {
@@ -31,7 +38,8 @@ func TestACompactAtTheLastRevisionCostsAnOldClustersBackupNothing(t *testing.T) 
 	}
 }
 
-func backUpTwoHistories(t *testing.T, laterPuts int) {
+// Both histories do `besides` in the revision in which they part.
+func backUpTwoHistories(t *testing.T, laterPuts int, besides ...clientv3.Op) {
 	const key = "ward/1/dose"
 	c := unpack(t, "testdata/695f1ae6/features.tar.xz")
 	live := func(value string, then func(client *clientv3.Client, revision int64)) {
@@ -39,7 +47,9 @@ func backUpTwoHistories(t *testing.T, laterPuts int) {
 		client, err := c.Client("client", Keepers...)
 		c.must(err)
 		defer client.Close()
-		then(client, c.do(client, clientv3.OpPut(key, value)).Put().Header.Revision)
+		c.do(client, clientv3.OpPut("ward/1/spare", ""))
+		txn := clientv3.OpTxn(nil, append([]clientv3.Op{clientv3.OpPut(key, value)}, besides...), nil)
+		then(client, c.do(client, txn).Txn().Header.Revision)
 		c.End(syscall.SIGKILL, Nodes...)
 	}
 	live("common", func(*clientv3.Client, int64) { c.backUp() })
@@ -52,6 +62,14 @@ func backUpTwoHistories(t *testing.T, laterPuts int) {
 		}
 		_, err := client.Compact(c.Context(), revision)
 		c.must(err)
+		if len(besides) > 0 {
+			c.persist(func(ctx context.Context) error {
+				if first := <-client.Watch(ctx, key, clientv3.WithRev(revision)); first.CompactRevision == 0 {
+					return errors.New("the delete has not been swept")
+				}
+				return nil
+			})
+		}
 		said, err := c.Site.Run(append([]string{"backup", "--config", c.Config()}, c.Backup("--to")...)...)
 		if err != nil && strings.Contains(said, "choose another place") {
 			return

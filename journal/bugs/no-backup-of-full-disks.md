@@ -13,7 +13,16 @@
 
 **Cost.** On low disks a following backup costs a page of 300 bytes for each client that has deleted in four seconds. While the disks take no page at all, a backup lacks the events of the last writes before that.
 
-## What is still open
+## Records with a lease
 
 A backup asks for the TTL of each record's lease, and LeaseTimeToLive goes through the log. To go on without it was rejected: a timeout in any outage would then store a lease as ended.
-`TestLeasedRecordsAreBackedUpOfAClusterWithNoFreeByte` is expected to fail.
+It now asks only for the granted TTL, which a keeper of the leases' home answers by a linearizable read. One of 0.2.0 ignores that field. Test: `TestLeasedRecordsAreBackedUpOfAClusterWithNoFreeByte`.
+
+## A long queue
+
+A search read only as much of the queue as one command folds, 4,096 rows or 2 MiB. So on held disks `audit` could still lack saved deletes. It reads all now: `a_search_opens_with_more_events_than_one_command_folds`.
+
+## What is still open
+
+A backup copies pages, and full disks take none. So it lacks the calls that wait for room, says so, and gets them in a run after there is room. To copy them from the keepers' memory would need a second kind of pack, and a restore that drops them where their pages came later.
+`TestABackupOfFullDisksHasTheLatestReads` is expected to fail.

@@ -5,11 +5,9 @@ package scenarios
 import (
 	"context"
 	"errors"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -57,7 +55,7 @@ func TestABackupIsTakenOfAClusterWithNoFreeByte(t *testing.T) {
 	})
 }
 
-// Open bug TO5. The test above is its control.
+// TO5
 func TestLeasedRecordsAreBackedUpOfAClusterWithNoFreeByte(t *testing.T) {
 	t.Parallel()
 	withAcceptorsToFill(t, func(t *trial.Trial, victims cluster.Nodes, backup []string) {
@@ -69,11 +67,32 @@ func TestLeasedRecordsAreBackedUpOfAClusterWithNoFreeByte(t *testing.T) {
 			return err
 		})
 		defer hog(t, victims, 0)()
-		ctx, cancel := context.WithTimeout(context.Background(), 45*time.Second)
-		defer cancel()
-		said, err := exec.CommandContext(ctx, cluster.Binary(), append(backup, "--config", t.Config())...).CombinedOutput()
-		t.Require(ctx.Err() == nil, "the backup waits for the log: %s", said)
+		commandSays(t, "up to date", backup...)
+	})
+}
+
+// Open bug TO5. The read before the disks fill is its control.
+func TestABackupOfFullDisksHasTheLatestReads(t *testing.T) {
+	t.Parallel()
+	restored := cluster.ForTest(t, cluster.Options{})
+	withAcceptorsToFill(t, func(t *trial.Trial, victims cluster.Nodes, backup []string) {
+		read := func(key string) {
+			t.Insist(func(ctx context.Context) error {
+				_, err := t.ClientOf(t.Leader()).Get(ctx, key)
+				return err
+			})
+		}
+		read("read/early")
+		commandSays(t, "read/early", "audit", "--prefix=read/")
+		defer hog(t, victims, 0)()
+		awaitNoSpace(t)
+		read("read/late")
+		commandSays(t, "up to date", backup...)
+		_, err := restored.Command(append([]string{"restore", "--yes", "--from"}, backup[2:]...)...)
 		t.Must(err)
+		said, err := restored.Command("audit", "--prefix=read/")
+		t.Require(err == nil && strings.Contains(said, "read/early"), "the restored trail is %s (%v)", said, err)
+		t.Require(strings.Contains(said, "read/late"), "the backup lacks the read on full disks")
 	})
 }
 

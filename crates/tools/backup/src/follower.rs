@@ -197,10 +197,11 @@ impl Follower {
     ) -> Result<Option<Contents>> {
         let write = |mut rows: Vec<Row>| {
             let contents = describe(&rows[0], &rows[rows.len() - 1]);
-            let Self { archive, source, generation, shard, .. } = self.clone();
+            let Self { archive, erasures, generation, shard, .. } = self.clone();
             spawn(async move {
                 let ids = rows.iter().map(|it| it.lease).filter(|&it| it != 0).collect();
-                let leases = source.leases_among(ids).await?;
+                let home = &erasures.1[usize::from(records::leases::HOME.0)];
+                let leases = home.leases_among(ids).await?;
                 rows.iter_mut().for_each(|it| it.lease_ttl = *leases.get(&it.lease).unwrap_or(&0));
                 Pack::write(archive, (generation, shard), contents, rows).await
             })

@@ -39,7 +39,8 @@ impl Source {
     pub async fn leases_among(&self, ids: BTreeSet<i64>) -> Result<Leases> {
         let ask = |id| async move {
             let call = |channel| async move {
-                let request = self.request(LeaseTimeToLiveRequest { id, keys: false });
+                let request =
+                    self.request(LeaseTimeToLiveRequest { id, keys: false, granted_only: true });
                 LeaseClient::new(channel).lease_time_to_live(request).await
             };
             anyhow::Ok((id, self.endpoints.call(call).await?.into_inner().granted_ttl))

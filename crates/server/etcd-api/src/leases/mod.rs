@@ -24,6 +24,7 @@ use crate::audit::User;
 use crate::connection::Connection;
 use crate::grpc::decode;
 use crate::metadata::Metadata;
+use crate::readers::off_thread;
 use crate::rights::Need;
 use crate::{Api, errors};
 use shards::Courier;
@@ -179,6 +180,15 @@ impl Connection {
         user: &User,
     ) -> Result<Answer, Status> {
         let (Self { api, caller, quota, .. }, id, with_keys) = (self, request.id, request.keys);
+        if request.granted_only
+            && let Some(granted_ttl) = self.read_granted_ttl(id).await?
+        {
+            return Ok(Answer::of(&LeaseTimeToLiveResponse {
+                id,
+                granted_ttl,
+                ..Default::default()
+            }));
+        }
         let room = match with_keys {
             true => Some(quota.write_responses.take(WRITE_RESPONSE_BYTES_MAX).await?),
             false => None,
@@ -200,6 +210,16 @@ impl Connection {
             room,
             ..Answer::of(&LeaseTimeToLiveResponse { header, id, ttl, granted_ttl, keys })
         })
+    }
+
+    /// For a backup, which must go on while the log is full. `None` if this keeper cannot read the home.
+    async fn read_granted_ttl(&self, id: i64) -> Result<Option<i64>, Status> {
+        self.api.gate.check(&self.caller, Need::Admission).await?;
+        let Some(view) = self.api.host.read(HOME).await else { return Ok(None) };
+        let view = view.map_err(errors::refused)?;
+        let ttl = off_thread(move || records::leases::granted_ttl(&view, id)).await;
+        self.api.gate.check_again(&self.caller, Need::Admission)?;
+        ttl.map(Some).map_err(errors::failed)
     }
 
     async fn list(&self) -> Result<Answer, Status> {

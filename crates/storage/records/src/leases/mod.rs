@@ -203,6 +203,12 @@ impl Actor {
     }
 }
 
+/// In a view of the [`HOME`]. It is zero if there is no such lease.
+pub fn granted_ttl(view: &impl View, id: i64) -> Result<i64, Failure> {
+    Counters::for_client(view)?;
+    Ok(Lease::load_living(view, id)?.map_or(0, |it| it.ttl))
+}
+
 /// Whether a key may be put under the lease.
 pub(crate) fn check(
     tx: &Transaction,

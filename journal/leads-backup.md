@@ -46,8 +46,7 @@
 
 ## From the last check of these fixes
 
-Each is from reading, and was not reached.
-
-- `sift_queue` reads only the first `FOLDED_ROWS` rows, so on held disks an `audit` that succeeds could lack the end of a longer queue.
-- A follower may leave its keepers after a change of their addresses is applied, and before they restart.
-- 0.2.0 ignores `calls.unstored`, and a crash under it leaves `calls.unbroken` in place. A restart on a full disk deletes the adopted file before its events are stored.
+| lead | outcome |
+|---|---|
+| `sift_queue` reads only the first `FOLDED_ROWS` rows | Reproduced, and [fixed](bugs/no-backup-of-full-disks.md#a-long-queue). |
+| A follower leaves its keepers after a change of their addresses is applied | Reproduced, and [fixed](bugs/a-backup-that-lost-its-keepers.md#an-edit-that-was-applied-tx2). |

@@ -1,4 +1,4 @@
-# A following backup did not know of keepers that had moved (TN3, TN4)
+# A following backup did not know of keepers that had moved (TN3, TN4, TU1, TX2)
 
 **Who found it.** An independent check of the runbook.
 
@@ -14,3 +14,9 @@
 
 An independent check of that fix found that a follower then also went by an edit of its file that nobody had applied, and so left its keepers for addresses where none was.
 It now reads its file again only once that has a later version. Test: `an_edit_of_the_file_moves_no_keeper_until_it_is_applied`.
+
+## An edit that was applied (TX2)
+
+Keepers take a new `client` address only when they are restarted. Until then the follower dialled only the new ones, and stored nothing. That was a lead from reading, and an independent check showed it too.
+It now leaves the old addresses only once every shard answers at the new ones. Test: `TestABackupStaysWithKeepersThatHaveNotTakenTheirNewAddresses`.
+A run that begins in that time, or begins again after an outage, has only the new addresses, and says that they do not answer.

@@ -32,7 +32,15 @@ and just those times are given up. If only this machine's does, the keepers date
 
 An independent check of that found that a run in a time namespace, whose uptime was 30 days more, gave up all times (TR2). The namespace's offsets now count as part of the boot id, and the uptime may gain 17 s a day.
 
+## After a reboot, or on another machine
+
+The uptime tells nothing there, so TO3 was left. Now each keeper tells its machine's uptime and its process's age with its time, and an entry keeps those too. A run that cannot use its own uptime goes by the keeper that vouches for the longest pause.
+One whose machine has been rebooted still vouches for the age of its process, which began after the last run. No date of a change counts, so TO2 stays fixed, and a Compact hides nothing.
+
+**Tests.** `an_end_that_was_ahead_shows_after_a_reboot`, and the end of `TestATimeThatWouldLackAChangeIsRefused`. **Cost.** About 60 bytes an entry for each keeper. 0.2.0 ignores the new fields, and its keepers tell no age.
+
 ## What is still open
 
-After a reboot, or on another machine, nothing tells how long ago the last run was. Its lead then shows only if it is longer than the pause, and only after `upgrade`.
-A keeper's date cannot stand in, as TO2 shows, nor can a folder's file times, which are by the same wrong clock. `an_end_that_was_ahead_shows_after_a_reboot` is expected to fail.
+If the backup's machine and all keepers' have been rebooted, only the times since the oldest keeper's start are given up. The earlier ones can lack writes, unless the lead is longer than the pause.
+No clock has then run through the pause but the wall clocks, and a change that is dated before the backup's end looks the same in TO3 and TO2. To refuse there would let one wrong clock after a power cut cost a whole backup its times.
+`an_end_that_was_ahead_shows_after_a_reboot_of_every_machine` is expected to fail.

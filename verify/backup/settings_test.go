@@ -41,7 +41,7 @@ func TestTimesAreRestoredRightlyAfterARunWithAllClocksAhead(t *testing.T) {
 	v.restore(s, "--prefix=patient/").succeeds("40 unchanged")
 }
 
-// TL4. The next run comes too late to see the clocks behind the backup's end.
+// TL4, TO3. The next run comes too late to see the clocks behind the backup's end.
 func TestATimeThatWouldLackAChangeIsRefused(t *testing.T) {
 	t.Parallel()
 	const lead = 45 * time.Second
@@ -54,9 +54,22 @@ func TestATimeThatWouldLackAChangeIsRefused(t *testing.T) {
 	s.restartKeepers(nil)
 	s.admit(1, 2)
 	at := quietMoment()
+	moved := v
+	moved.place += ".moved"
+	must(t, os.CopyFS(moved.place, os.DirFS(v.place)))
 	time.Sleep(time.Until(caughtUp))
 	v.backUp(s).succeeds(upToDate)
 	v.restore(s, "--prefix=patient/", "--at", at).fails("cannot restore")
+	moved.backUpAfterAReboot(s).succeeds(upToDate)
+	moved.restore(s, "--prefix=patient/", "--at", at).fails("cannot restore")
+}
+
+// The run sees another boot id.
+func (v vault) backUpAfterAReboot(s site) *job {
+	id := filepath.Join(v.t.TempDir(), "id")
+	must(v.t, os.WriteFile(id, []byte("rebooted\n"), 0o600))
+	return launch(v.t, os.Environ(), "unshare", "--mount", "sh", "-c", `mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"`,
+		id, cluster.Binary(), "backup", "--config", s.Config(), "--to", v.place, "--key-file", v.key)
 }
 
 // TL2, TO4. A lone keeper does not put the time forward.

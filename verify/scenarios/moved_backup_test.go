@@ -3,6 +3,7 @@ package scenarios
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -47,6 +48,29 @@ func TestABackupFollowsItsKeepersToNewMachines(t *testing.T) {
 	})
 }
 
+// Keepers take a new address only when they are restarted.
+func TestABackupStaysWithKeepersThatHaveNotTakenTheirNewAddresses(t *testing.T) {
+	t.Parallel()
+	d := deploy(t, deploymentOptions{})
+	d.check(d.ledger(1).writeAll(d.client(d.admin), cluster.Patience))
+	place := []string{"backup", "--to", filepath.Join(d.root, "vault"), "--key-file", filepath.Join(d.root, "key")}
+	follower := exec.Command(cluster.Binary(), append(place, "--config", d.config(), "--follow")...)
+	follower.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	d.check(follower.Start())
+	defer func() { _ = errors.Join(follower.Process.Kill(), follower.Wait()) }()
+	awaitReach := func(moment time.Time) {
+		if !d.within(cluster.Patience, func() bool { status, _ := d.try("status"); return backupReaches(status, moment) }) {
+			t.Fatalf("the backup does not reach %v", moment)
+		}
+	}
+	awaitReach(time.Now())
+	d.edit(strings.NewReplacer(fmt.Sprintf(`:%d"`, d.port), fmt.Sprintf(`:%d"`, d.port+3)).Replace)
+	if said := d.must("apply", "--yes"); !strings.Contains(said, "client: keeper-1, keeper-2, keeper-3") {
+		t.Fatal(said)
+	}
+	awaitReach(time.Now().Add(5 * time.Second))
+}
+
 func followWithABackup(t *trial.Trial, output io.Writer, arguments ...string) (stop func()) {
 	follower := exec.Command(cluster.Binary(), append(arguments, "--follow")...)
 	follower.Stdout, follower.Stderr = output, output
@@ -57,14 +81,21 @@ func followWithABackup(t *trial.Trial, output io.Writer, arguments ...string) (s
 }
 
 func awaitBackupOfNow(t *trial.Trial) {
-	now, reach := time.Now(), regexp.MustCompile(`backup reaches (\S+),`)
+	now := time.Now()
 	t.Insist(func(context.Context) error {
 		status, _ := t.Command("status")
-		if found := reach.FindStringSubmatch(status); found != nil {
-			if end, err := time.Parse(time.RFC3339, found[1]); err == nil && end.After(now) {
-				return nil
-			}
+		if backupReaches(status, now) {
+			return nil
 		}
 		return errors.New("the backup does not follow: " + status)
 	})
+}
+
+func backupReaches(status string, moment time.Time) bool {
+	found := regexp.MustCompile(`backup reaches (\S+),`).FindStringSubmatch(status)
+	if found == nil {
+		return false
+	}
+	end, err := time.Parse(time.RFC3339, found[1])
+	return err == nil && end.After(moment)
 }

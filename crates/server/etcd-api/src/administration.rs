@@ -76,10 +76,11 @@ impl Administration<'_> {
     }
 
     pub async fn list_erasures(self, from: u64) -> Result<Answer, Status> {
-        let keeper = self.api.host.identity().node().name.clone();
+        let (keeper, start) = (self.api.host.identity().node().name.clone(), self.api.start);
         self.read(move |view| {
             let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-            Ok(ErasuresResponse { now_ms, keeper, ..records::list_erasures(view, from)? }
+            let age = postcard::to_stdvec(&start.age()).expect("a Vec has room").into();
+            Ok(ErasuresResponse { now_ms, keeper, age, ..records::list_erasures(view, from)? }
                 .encode_to_vec())
         })
         .await

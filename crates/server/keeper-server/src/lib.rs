@@ -5,6 +5,7 @@
 //! the configuration in each log, and to run the shards that this node is a member of.
 
 pub mod admin;
+pub mod age;
 mod announcer;
 mod balance;
 pub mod begun;

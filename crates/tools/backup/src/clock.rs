@@ -6,11 +6,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use etcd_proto::ErasuresResponse;
+use keeper_server::age::Age;
 use parking_lot::Mutex;
 use records::Uptime;
 use transfer::Source;
 
 use crate::Time;
+use crate::entry::Ages;
 
 /// Calls go to the keepers in turn, so this is three from each.
 pub const READINGS: usize = 9;
@@ -49,6 +51,7 @@ impl End {
 /// A keeper's clock showed `time` between the two instants.
 struct Reading {
     time: Time,
+    age: Option<Age>,
     asked: Instant,
     answered: Instant,
 }
@@ -59,7 +62,8 @@ impl Clock {
         let asked = Instant::now();
         let listed = source.list_erasures(from).await?;
         if listed.now_ms != 0 {
-            self.note(&listed.keeper, Time(listed.now_ms), asked);
+            let (time, age) = (Time(listed.now_ms), postcard::from_bytes(&listed.age).ok());
+            self.note_with_age(&listed.keeper, time, age, asked);
         }
         Ok(listed)
     }
@@ -95,9 +99,28 @@ impl Clock {
         self.are_behind(last - SETBACK_MIN, false).then_some(last)
     }
 
-    /// The backup's end, and when it was reached.
-    pub fn note_end(&self, reached: Option<(Time, Uptime)>) {
-        *self.end.lock() = reached.and_then(|(date, at)| Some(End::of(date, at.elapsed()?)));
+    /// The backup's end, and when it was reached. If this machine cannot tell how long ago that was,
+    /// the keepers' `ages` of that moment do.
+    pub fn note_end(&self, reached: Option<(Time, Uptime)>, ages: &Ages) {
+        let ago = |at: Uptime| at.elapsed().or_else(|| self.time_since(ages));
+        *self.end.lock() = reached.and_then(|(date, at)| Some(End::of(date, ago(at)?)));
+    }
+
+    pub fn keepers_ages(&self) -> Ages {
+        let aged = |(keeper, it): (&String, &Reading)| {
+            Some((keeper.clone(), (it.age?, it.asked.elapsed())))
+        };
+        self.readings.lock().iter().filter_map(aged).collect()
+    }
+
+    /// Each keeper gives a lower bound.
+    fn time_since(&self, ages: &Ages) -> Option<Duration> {
+        let readings = self.readings.lock();
+        let bounds = ages.iter().filter_map(|(keeper, &(then, earlier_by))| {
+            let it = readings.get(keeper)?;
+            Some((it.age?.since(then) + it.answered.elapsed()).saturating_sub(earlier_by))
+        });
+        bounds.max()
     }
 
     /// A change that the backup lacks was `written` before this date, by a keeper's clock.
@@ -148,10 +171,10 @@ impl Clock {
         *last = time.max(*last);
     }
 
-    fn note(&self, keeper: &str, time: Time, asked: Instant) {
+    fn note_with_age(&self, keeper: &str, time: Time, age: Option<Age>, asked: Instant) {
         self.readings
             .lock()
-            .insert(keeper.into(), Reading { time, asked, answered: Instant::now() });
+            .insert(keeper.into(), Reading { time, age, asked, answered: Instant::now() });
     }
 }
 
@@ -160,6 +183,12 @@ mod tests {
     use super::*;
 
     const DAY: Duration = Duration::from_secs(86_400);
+
+    impl Clock {
+        fn note(&self, keeper: &str, time: Time, asked: Instant) {
+            self.note_with_age(keeper, time, None, asked);
+        }
+    }
 
     #[test]
     fn most_keepers_overrule_this_machine_and_ticks_never_go_back() {
@@ -219,20 +248,40 @@ mod tests {
         assert!(clock.expected() > own + DAY);
     }
 
-    fn shows_an_end_that_was_ahead(reached_at: Uptime) -> bool {
-        let clock = Clock::default();
-        clock.note("a", Time::now(), Instant::now());
-        clock.note_end(Some((Time::now() + DAY, reached_at)));
-        clock.lead_of_end().is_some()
+    /// Of a keeper whose machine and process have been running for so many days.
+    fn age((boot, machine): (u128, u32), (run, process): (u64, u32)) -> Age {
+        let machine = Some(Uptime { boot, since_boot: DAY * machine });
+        Age { machine, run, process: DAY * process }
     }
 
-    /// Open bug TO3.
+    /// In days. The last run was ten days ago, on another machine, with clocks that were `ahead` by so
+    /// many. The keeper had told it `age((1, 30), (1, 20))`, so many days `earlier`.
+    fn lead_shown_by(now: Age, ahead: u32, earlier: u32) -> u64 {
+        let (clock, own) = (Clock::default(), Time::now());
+        clock.note_with_age("a", own, Some(now), Instant::now());
+        let ages = Ages::from([("a".into(), (age((1, 30), (1, 20)), DAY * earlier))]);
+        let elsewhere = Uptime { boot: 0, since_boot: Duration::ZERO };
+        clock.note_end(Some((own - 10 * DAY + DAY * ahead, elsewhere)), &ages);
+        clock.lead_of_end().map_or(0, |it| (it + DAY / 2).as_secs() / DAY.as_secs())
+    }
+
+    /// TO3
     #[test]
-    #[should_panic(expected = "the reboot hid it")]
     fn an_end_that_was_ahead_shows_after_a_reboot() {
-        let now = Uptime::now().unwrap();
-        assert!(shows_an_end_that_was_ahead(now));
-        assert!(shows_an_end_that_was_ahead(Uptime { boot: 0, ..now }), "the reboot hid it");
+        let [restarted, moved_alive, rebooted] =
+            [age((1, 40), (2, 1)), age((2, 99), (1, 30)), age((2, 99), (2, 8))];
+        assert_eq!([restarted, moved_alive, rebooted].map(|it| lead_shown_by(it, 5, 0)), [5, 5, 3]);
+        // TO2, TR2
+        assert_eq!([restarted, moved_alive, rebooted].map(|it| lead_shown_by(it, 0, 0)), [0; 3]);
+        assert_eq!(lead_shown_by(age((2, 99), (2, 12)), 0, 3), 0);
+    }
+
+    /// Open bug TO3. The keeper's process is younger than the end.
+    #[test]
+    #[should_panic(expected = "the reboots hid it")]
+    fn an_end_that_was_ahead_shows_after_a_reboot_of_every_machine() {
+        assert_eq!(lead_shown_by(age((1, 40), (2, 1)), 5, 0), 5);
+        assert_eq!(lead_shown_by(age((2, 1), (2, 1)), 5, 0), 5, "the reboots hid it");
     }
 
     #[test]

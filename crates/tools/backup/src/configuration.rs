@@ -6,15 +6,18 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use config::{Cluster, Shard};
+use futures_util::future::try_join_all;
 use keeper_server::admin;
 use tokio::sync::watch;
-use transfer::KeyValue;
+use tokio::time::sleep;
+use transfer::{KeyValue, Source};
 
 use crate::pack::{Contents, Pack, Row};
 use crate::selection::fingerprint;
 use crate::{Archive, Entry, Plan, Say};
 
 const FETCH_INTERVAL: Duration = Duration::from_secs(5);
+const MOVE_INTERVAL: Duration = Duration::from_secs(1);
 const FETCH_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The one that is committed. The writer's own file may be older, or have edits that are not.
@@ -44,8 +47,23 @@ impl LatestConfiguration {
         newer.and_then(Result::ok).unwrap_or_else(|| self.file.clone())
     }
 
-    /// Whether some shard is now served at other addresses than in `earlier`.
-    pub fn have_keepers_moved_from(&self, earlier: &Cluster) -> bool {
+    /// Returns once some shard has other addresses than in `earlier`, and every shard answers at its new
+    /// ones. A keeper takes a new address only when it is restarted.
+    pub async fn await_move_from(&self, earlier: &Cluster) {
+        let mut latest = self.clone();
+        loop {
+            sleep(MOVE_INTERVAL).await;
+            latest.reread().await;
+            if latest.have_keepers_moved_from(earlier)
+                && let Ok(shards) = Source::of_each_shard(&latest.cluster())
+                && try_join_all(shards.iter().map(|it| it.list_erasures(u64::MAX))).await.is_ok()
+            {
+                return;
+            }
+        }
+    }
+
+    fn have_keepers_moved_from(&self, earlier: &Cluster) -> bool {
         let addresses = |cluster: &Cluster| {
             let address = |name: &String| cluster.node(name)?.client.clone();
             let of_shard = |it: &Shard| BTreeSet::from_iter(it.keepers.iter().map(address));
@@ -83,7 +101,7 @@ impl LatestConfiguration {
         let mut latest = self.clone();
         async move {
             loop {
-                tokio::time::sleep(FETCH_INTERVAL).await;
+                sleep(FETCH_INTERVAL).await;
                 latest.reread().await;
                 // The followers report an outage, and each run ends with a fetch of its own.
                 _ = latest.fetch().await;

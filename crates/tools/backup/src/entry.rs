@@ -5,10 +5,12 @@
 //! meanwhile was read correctly, and any other is among the changes. So a finished scan, called a
 //! [`Base`], and the changes since its start give every revision from its end on.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use keeper_server::age::Age;
 use records::Uptime;
 use serde::{Deserialize, Serialize};
 use transfer::{Erasures, Landmark};
@@ -18,6 +20,8 @@ use crate::pack::{Contents, Pack};
 use crate::setbacks::Setbacks;
 
 pub type Id = [u8; 16];
+/// By name, the age that each keeper had told, and how much earlier at most.
+pub type Ages = BTreeMap<String, (Age, Duration)>;
 
 /// A new generation begins once what followed its full copy is this many times as large, so that a
 /// restore reads at most three times the records' size,
@@ -60,6 +64,8 @@ pub struct Entry {
     pub(crate) proven: Vec<i64>,
     /// The end of its spans, and when that was first stored.
     pub(crate) reached: Option<(Time, Uptime)>,
+    /// As of that same moment.
+    pub(crate) keepers_ages: Ages,
 }
 
 /// Begins with a full copy, and needs nothing that is older.

@@ -264,7 +264,7 @@ impl Writer {
             self.tell(None).await?;
         }
         self.clock.stay_after(self.draft.latest_time());
-        self.clock.note_end(self.draft.reached);
+        self.clock.note_end(self.draft.reached, &self.draft.keepers_ages);
         self.allow_for_setback().await?;
         if is_first_try {
             self.began = self.clock.tick().next();
@@ -317,21 +317,21 @@ impl Writer {
         setbacks.add(sure, latest, present);
         self.clock.set_lead(setbacks.lead());
         self.draft.reached = None;
-        self.clock.note_end(None);
+        self.clock.note_end(None, &self.draft.keepers_ages);
         Ok(())
     }
 
     /// Gives up the times that were still to come when the backup claimed to have reached them.
     fn review_end(&mut self) {
-        let Entry { reached, spans, .. } = &mut self.draft;
+        let Entry { reached, keepers_ages, spans, .. } = &mut self.draft;
         if let Some(((end, _), lead)) = reached.zip(self.clock.lead_of_end()) {
             spans.leave_out(end - lead - DATE_ERROR_MAX, end);
             *reached = None;
         }
         if self.stored.borrow().as_ref().is_some_and(|it| it.entry.spans.end() < spans.end()) {
-            *reached = spans.end().zip(Uptime::now());
+            (*reached, *keepers_ages) = (spans.end().zip(Uptime::now()), self.clock.keepers_ages());
         }
-        self.clock.note_end(*reached);
+        self.clock.note_end(*reached, keepers_ages);
     }
 
     /// Refuses a cluster that has begun again, or gone back, under the same configuration.
@@ -419,6 +419,7 @@ impl Writer {
             flush_trail(&config.cluster(), say).await
         };
         let flushed = stop.cancelled().then(flush).shared();
+        let mut moved = pin!(config.await_move_from(cluster));
         let mut stopping = pin!(flushed.clone().fuse());
         let mut stopped = pin!(flushed.then(|()| sleep(CATCH_UP_TIME)));
         let mut goal = (!self.options.follows).then_some(self.began);
@@ -440,8 +441,6 @@ impl Writer {
                     while seen[shard].pop_front_if(|it| self.draft.reach(shard, *it)).is_some() {}
                 }
                 _ = ticks.tick() => {
-                    let goes_on = follows && !stop.is_cancelled();
-                    ensure!(!(goes_on && self.config.have_keepers_moved_from(cluster)), "a keeper has moved");
                     self.allow_for_setback().await?;
                     let rest = if self.options.follows { COPY_PAUSE_MIN } else { Duration::ZERO };
                     if self.draft.is_generation_due(self.options.keep.map(|it| it.max(rest)), self.clock.now()) {
@@ -453,6 +452,7 @@ impl Writer {
                         self.report();
                     }
                 }
+                () = &mut moved, if follows && !stop.is_cancelled() => bail!("a keeper has moved"),
                 checked = &mut check => match checked? {
                     (Some(loss), _) => return Ok(Turn::Damaged(loss)),
                     (None, took) => {

@@ -15,8 +15,8 @@ use bytes::Bytes;
 use dealing::Dealer;
 use membership::Desired;
 use paxos::{
-    AcceptorId, AcceptorSet, Election, KeeperId, MemberId, Opening, Reply, Request, Score, Signed,
-    Slot, Unverified,
+    AcceptorId, AcceptorSet, Election, KeeperId, MemberId, Opening, Rank, Reply, Request, Score,
+    Signed, Slot, Unverified,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -605,7 +605,9 @@ impl Keeper {
             lead: self.term.as_ref().map(Term::lead),
             backup: self.term.as_ref().and_then(Term::backup),
             second_backup: self.term.as_ref().and_then(Term::second_backup),
-            invited: self.term.as_ref().map(Term::invited).unwrap_or_default(),
+            invited: (self.term.as_ref().map(Term::invited))
+                .or(leader.map(|(_, lead)| (Rank(lead.ballot, 0), AcceptorSet::default())))
+                .unwrap_or_default(),
             trim: self.log.committed().start(),
             committed: self.log.committed().end(),
             committed_bytes: self.log.committed_bytes() + self.value_fetcher.received_bytes(),

@@ -128,6 +128,7 @@ pub struct Heartbeat {
     /// Another that is sent them too, while that one lags.
     pub second_backup: Option<KeeperId>,
     /// If it leads: its opening, and the acceptors that other keepers may send fragments to.
+    /// Otherwise only the ballot of the leader that it hears, if any.
     pub invited: (Rank, AcceptorSet),
     pub trim: Slot,
     pub committed: Slot,

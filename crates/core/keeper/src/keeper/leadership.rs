@@ -236,8 +236,9 @@ impl Keeper {
             return lack_across_a_cut(leader, (rival, has_clients), limits);
         }
         let unserved = Vec::from_iter(self.peers.alive(now).filter_map(|(id, it)| {
-            // One that keeps up hears the leader, though full disks may let that commit nothing.
-            (!it.current && it.unserved_for.is_none_or(|time| time > patience)).then_some(id)
+            // Full disks may let a leader that is heard commit nothing. 0.2.0 names no ballot.
+            let hears_it = it.current || Some(it.invited.0.0) == leader.ballot;
+            (!hears_it && it.unserved_for.is_none_or(|time| time > patience)).then_some(id)
         }));
         let is_unheard =
             now - self.started_at > patience && is_most(unserved.len()) && unserved.contains(&id);

@@ -215,14 +215,26 @@ fn a_stall_on_full_disks_moves_no_date() {
 fn full_disks_and_one_cut_link_do_not_move_the_lead() {
     let mut story =
         with_small_disks(Small::Acceptors, Sharing::Ssms, 100, RESERVE_BYTES, QUICK_PASS);
-    story.leave_room(Small::Acceptors, RESERVE_BYTES / 5);
-    story.send(Operation::Put { key: 1, bytes: 10 });
-    story.wait(5000 * MS);
-    let (leader, ballot) = (story.leader(), story.last_ballot());
-    let (standby, until) = (KeeperId((leader.0 + 1) % 3), story.world.cx.now + 1_000_000 * MS);
-    story.part_until(Node::Keeper(leader), &[Node::Keeper(standby)], until);
-    story.wait(25_000 * MS);
-    assert_eq!(story.last_ballot(), ballot);
+    story.require_the_lead_to_outlast_full_disks_and_a_cut();
+}
+
+/// TQ1. No value reaches the keeper in the middle, so it never says that it is keeping up.
+#[test]
+fn full_disks_and_one_cut_link_do_not_move_the_lead_beside_a_keeper_that_lags() {
+    let mut story =
+        with_small_disks(Small::Acceptors, Sharing::Ssms, 100, RESERVE_BYTES, QUICK_PASS);
+    story.send(Operation::Put { key: 2, bytes: RECORD_BYTES });
+    story.wait(1000 * MS);
+    story.trim();
+    let middle = KeeperId((story.leader().0 + 2) % 3);
+    story.world.kill(Node::Keeper(middle));
+    story.world.keepers[usize::from(middle.0)].wipe();
+    story.world.cx.oracle.votes.keeper_forgot();
+    story.world.cx.network.starved.push(middle);
+    story.world.start(Node::Keeper(middle));
+    story.wait(3000 * MS);
+    story.require_the_lead_to_outlast_full_disks_and_a_cut();
+    assert!(story.world.keepers[usize::from(middle.0)].status(&story.world.cx).unwrap().unfit);
 }
 
 /// The others have room, and the log is far below the size at which it would be cleaned.
@@ -639,6 +651,18 @@ impl Story {
     fn part_keepers_from(&mut self, id: KeeperId) {
         let until = self.world.cx.now + 1_000_000 * MS;
         self.part_until(Node::Keeper(id), &self.keepers_but(id), until);
+    }
+
+    /// The cut is between the leader and the keeper after it.
+    fn require_the_lead_to_outlast_full_disks_and_a_cut(&mut self) {
+        self.leave_room(Small::Acceptors, RESERVE_BYTES / 5);
+        self.send(Operation::Put { key: 1, bytes: 10 });
+        self.wait(5000 * MS);
+        let (leader, ballot) = (self.leader(), self.last_ballot());
+        let (standby, until) = (KeeperId((leader.0 + 1) % 3), self.world.cx.now + 1_000_000 * MS);
+        self.part_until(Node::Keeper(leader), &[Node::Keeper(standby)], until);
+        self.wait(25_000 * MS);
+        assert_eq!(self.last_ballot(), ballot);
     }
 
     /// Whether the leader answers a read.

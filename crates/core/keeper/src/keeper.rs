@@ -141,7 +141,7 @@ impl Keeper {
             relayed: BTreeMap::new(),
             candidacy: Candidacy::default(),
             bottleneck: Bottleneck::default(),
-            unserved_since: None,
+            unserved_since: Some(now + settings.timing().stall),
             started_at: now,
             term_begun_at: Duration::ZERO,
             abstain_until: now,
@@ -554,7 +554,7 @@ impl Keeper {
         let has_votes = |(id, _)| peers.alive(now).any(|(it, beat)| it == id && !beat.lacks_votes);
         let is_served = serving.is_some_and(has_votes);
         self.unserved_since = (!is_served).then(|| self.unserved_since.unwrap_or(now));
-        let unserved_for = self.unserved_since.map_or(Duration::ZERO, |since| now - since);
+        let unserved_for = self.unserved_since.map_or(Duration::ZERO, |it| now.saturating_sub(it));
         // The backlog of a failover is kept whole. That of a longer outage, or of a cut, would
         // delay new requests for seconds after it.
         if unserved_for > settings.tuning.request_timeout / if is_cut_off { 8 } else { 2 } {

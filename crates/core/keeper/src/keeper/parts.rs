@@ -58,7 +58,8 @@ pub struct Keeper {
     pub(super) relayed: BTreeMap<KeeperId, (Score, Duration)>,
     pub(super) candidacy: Candidacy,
     pub(super) bottleneck: Bottleneck,
-    /// Since when it has known of no leader that serves.
+    /// Since when it has known of no leader that serves. At a start that lies ahead, since its links
+    /// may take seconds to open.
     pub(super) unserved_since: Option<Duration>,
     pub(super) started_at: Duration,
     /// By the probe's clock.

@@ -129,6 +129,32 @@ fn a_leader_without_sessions_is_only_busy_while_its_connections_stand() {
     assert_eq!(refusals, [Some(Refusal::Busy), Some(Refusal::NoLeader)]);
 }
 
+/// On a crowded machine its links take seconds to open. Other shards share that keeper.
+#[test]
+fn a_keeper_that_has_just_started_does_not_take_slow_links_for_an_outage() {
+    let mut story = calm(Tuning::default(), |_| {});
+    story.require_service("the first start");
+    let standby = usize::from(story.leader().0 + 1) % 3;
+    let node = Node::Keeper(story.world.keepers[standby].id);
+    story.world.kill(node);
+    story.isolate(node, story.world.cx.now + 3000 * MS);
+    story.world.start(node);
+    story.wait(500 * MS);
+    let since = story.world.cx.now;
+    story.world.keepers[standby].last_refusal = None;
+    [true, false].into_iter().for_each(|is_write| story.world.call(standby, is_write));
+    story.wait(4500 * MS);
+    let host = &story.world.keepers[standby];
+    assert_eq!((host.last_refusal, host.served.map(|at| at >= since)), (None, [true; 2]));
+
+    // Once it has been served, a cut is an outage as soon as for any other.
+    story.isolate(node, story.world.cx.now + 60_000 * MS);
+    story.wait(story.true_time(story.world.keepers[standby].id, 2600 * MS));
+    story.world.call(standby, true);
+    story.wait(100 * MS);
+    assert_eq!(story.world.keepers[standby].last_refusal, Some(Refusal::NoLeader));
+}
+
 /// Each keeper sends 4.33 bytes for each that it takes, so links of 80 MB/s carry 6,800 writes a second.
 /// If the leader's own writes crowd out the others', its link alone is the limit.
 #[test]

@@ -355,7 +355,8 @@ impl Proposer {
         let (committed, silence) = (cx.log.committed().end(), cx.settings.timing().silence);
         let standbys = cx.peers.heard_within(silence, cx.now).map(|(it, _)| it.committed);
         let slowest = standbys.min().unwrap_or(committed);
-        let end = self.pass_limit.end(committed, slowest, silence, cx.now);
+        // A standby finds out only after one `silence` that a feed was lost.
+        let end = self.pass_limit.end(committed, slowest, silence * 2, cx.now);
         let can_wait = !room.is_critical && self.standing.pass_can_wait(cx.log.tail_bytes());
         self.gc_scanner.stop_at(if can_wait { end } else { Slot::LIMIT });
         let has_chunk = room.bytes > 0 && !self.runs.has_chunk() && self.gc_scanner.has_chunk();

@@ -421,6 +421,25 @@ fn a_standby_that_is_away_for_a_moment_does_not_start_over_for_a_pass() {
     assert_eq!(story.world.machine(standby).0.life, life, "it started over");
 }
 
+/// K184. It stays with its relay, and so learns of the loss only a second after the last feed.
+#[test]
+fn a_pass_waits_until_a_standby_has_found_out_that_its_feed_was_lost() {
+    // How long the pass waits depends on when the leader last noted its commit point.
+    for phase in (0..2100).step_by(300) {
+        let mut story = with_values(|_| {});
+        story.set_clocks_true();
+        story.wait((3000 + phase) * MS);
+        let (leader, [_, standby]) = (Node::Keeper(story.leader()), story.standbys());
+        let (life, now) = (story.world.machine(standby).0.life, story.world.cx.now);
+        story.isolate(standby, now + 600 * MS);
+        story.part_until(standby, &[leader], now + 700 * MS);
+        (0..9).for_each(|key| story.put(key));
+        story.trim();
+        story.wait(3000 * MS);
+        assert_eq!(story.world.machine(standby).0.life, life, "it started over, at {phase}");
+    }
+}
+
 /// Every record is a value, files are small, and nothing is trimmed unless the script says so.
 pub(super) fn with_values(adjust: impl FnOnce(&mut Scenario)) -> Story {
     let tuning = Tuning { separate_value_bytes: 1, segment_bytes: 2000, ..Tuning::default() };

@@ -64,7 +64,8 @@ fn a_liar_that_answers_only_once_the_slot_is_trimmed_is_named() {
         story.offences()
     });
     assert_eq!(prompt, [Offence::MissingShares]);
-    assert_eq!(late, prompt, "it hides behind the trim point");
+    assert!(!late.is_empty(), "it hides behind the trim point");
+    assert_eq!(late, prompt);
 }
 
 /// At first each challenged slot is trimmed before it answers, which shows nothing.

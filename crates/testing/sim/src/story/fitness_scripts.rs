@@ -424,6 +424,26 @@ fn a_leader_whose_fifth_acceptor_is_full_is_replaced() {
     story.require_service_beside(leader, &lost);
 }
 
+/// It has no values, so no file is copied, and most of its reserve of 8,000 is left.
+#[test]
+fn a_leader_whose_fifth_acceptor_is_merely_low_is_replaced() {
+    let tuning = Tuning { segment_bytes: 2000, ..Tuning::default() };
+    let mut story = calm(tuning, |scenario| scenario.is_only_shard = true);
+    story.require_service("the first start");
+    story.wait(3 * SECOND);
+    let (leader, lost) = (story.leader(), [acceptor(6), acceptor(7)]);
+    story.world.cx.oracle.history.may_lack_space = true;
+    story.world.machine(acceptor(5)).0.fill_disk(7000);
+    story.put(0);
+    story.part_until(Node::Keeper(leader), &lost, NEVER);
+    for _ in 0..40 {
+        story.wait(SECOND / 10);
+        story.world.machine(acceptor(5)).0.fill_disk(7000);
+    }
+    assert_ne!(story.leader(), leader);
+    story.require_service_beside(leader, &lost);
+}
+
 #[test]
 fn a_candidate_whose_fifth_promise_hangs_is_replaced() {
     let (mut story, [leader, first, _]) = with_an_archive();

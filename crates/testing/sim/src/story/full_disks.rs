@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use config::Tuning;
 use liar::{Lie, Plot};
-use paxos::{AcceptorId, KeeperId, Sharing};
+use paxos::{AcceptorId, KeeperId, Sharing, Slot};
 use segments::{Claim, Disk};
 use store::Pass;
 
@@ -91,7 +91,7 @@ fn a_pass_that_makes_the_disks_low_costs_no_history_and_no_put() {
         story.world.ask_for_a_pass(pass);
         story.require("the pass to make the disks low", is_low);
         story.send(Operation::Put { key: 100, bytes: 10 });
-        story.wait(100_000 * MS);
+        story.wait_out_a_pass();
         assert_eq!(story.oldest_revision(), oldest, "{small:?}, {pass:?}");
         assert!(story.has_record(100), "{small:?}, {pass:?}");
         let leader = usize::from(story.leader().0);
@@ -708,12 +708,37 @@ impl Story {
     }
 
     fn require_refused_puts_to_take_no_slot(&mut self, key: u8) {
-        let end = self.world.cx.oracle.votes.end();
-        for _ in 0..50 {
-            self.send(Operation::Put { key, bytes: RECORD_BYTES });
-            self.wait(10 * MS);
+        for _ in 0..5 {
+            let (end, cleaned) = (self.world.cx.oracle.votes.end(), self.cleaned_to());
+            for _ in 0..50 {
+                self.send(Operation::Put { key, bytes: RECORD_BYTES });
+                self.wait(10 * MS);
+            }
+            // Dropping history and cleaning take slots of their own.
+            if self.cleaned_to() == cleaned {
+                return assert_eq!(self.world.cx.oracle.votes.end(), end);
+            }
         }
-        assert_eq!(self.world.cx.oracle.votes.end(), end);
+        panic!("refused puts keep the log turning over");
+    }
+
+    fn cleaned_to(&mut self) -> (i64, Slot) {
+        (self.oldest_revision(), self.world.cx.oracle.latest_trim_proposed())
+    }
+
+    /// It gets 100 s, and 30 more each time that it stands still on low disks, as a `redeal` does.
+    fn wait_out_a_pass(&mut self) {
+        let (began, leader) = (self.world.cx.now, usize::from(self.leader().0));
+        let (mut allowed, mut still_for) = (100_000 * MS, 0);
+        while self.world.cx.now - began < allowed {
+            let end = self.world.cx.oracle.votes.end();
+            self.wait(1000 * MS);
+            still_for = if self.world.cx.oracle.votes.end() == end { still_for + 1 } else { 0 };
+            let is_passing = self.world.keepers[leader].usage().unwrap().pass.is_some();
+            if still_for == 20 && is_passing && is_low(&mut self.world) {
+                allowed += 30_000 * MS;
+            }
+        }
     }
 
     /// Sends several reserves' worth of commands that free nothing, faster than they can be cleaned.

@@ -49,6 +49,7 @@ use std::time::Duration;
 
 use keeper::Input;
 use liar::{Act, Cue, Lie, Loot, Plot};
+use paxos::AcceptorId;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
@@ -267,10 +268,24 @@ impl Story {
             ]);
         }
         let lie = self.world.cx.dice.pick(&lies);
+        self.begin_to_lie(lie);
+        // A promise from an earlier life can leave one with nothing to answer for. Only then is it
+        // given another session, without that life.
+        if self.world.cx.scenario.second_life && !self.require_liars_named_or_left_out() {
+            tracing::info!("story: a liar from an earlier life was sent nothing");
+            self.world.cx.scenario.second_life = false;
+            self.begin_to_lie(lie);
+            self.require_liars_named();
+            self.world.cx.scenario.second_life = true;
+        } else {
+            self.require_liars_named();
+        }
+        self.world.change_plots();
+    }
+
+    fn begin_to_lie(&mut self, lie: Lie) {
         // A promise that makes no sense leaves it out of replication, with nothing to answer for.
         let honest = [Cue::Campaign, Cue::Proposals(2)].map(|cue| Act::new(&[], cue));
-        // So does one from an earlier life, in any session that follows.
-        let second_life = std::mem::take(&mut self.world.cx.scenario.second_life);
         let acts = Vec::from_iter(honest.into_iter().chain([Act::new(&[lie], Cue::Never)]));
         for id in self.world.liars() {
             self.world.acceptors[id.index()].follow(Plot::of(acts.clone()));
@@ -279,18 +294,24 @@ impl Story {
                 it.deliver(Input::AcceptorReconnected(Node::Acceptor(id).id()), &mut self.world.cx)
             });
         }
-        self.require_liars_named();
-        self.world.cx.scenario.second_life = second_life;
-        self.world.change_plots();
     }
 
     fn require_liars_named(&mut self) {
+        self.require("the liars to be named", |world| unnamed_liars(world).is_empty());
+    }
+
+    /// Returns whether all are named. Any other has been sent no share for a third of the patience.
+    fn require_liars_named_or_left_out(&mut self) -> bool {
+        let (mut sent, mut sent_at) = (Vec::new(), self.world.cx.now);
         self.require("the liars to be named", |world| {
-            let statuses = world.keepers.iter().filter_map(|host| host.status(&world.cx));
-            let named =
-                Vec::from_iter(statuses.flat_map(|it| Vec::from_iter(accused(&it).map(|it| it.0))));
-            world.liars().iter().all(|id| named.contains(id))
+            let accepts = |id| world.cx.network.accepts.get(&id).copied();
+            let latest = Vec::from_iter(unnamed_liars(world).into_iter().map(accepts));
+            if sent != latest {
+                (sent, sent_at) = (latest, world.cx.now);
+            }
+            sent.is_empty() || world.cx.now - sent_at > world.cx.scenario.timeout() * PATIENCE / 3
         });
+        sent.is_empty()
     }
 
     fn lose_the_leader_and_acceptors(&mut self) {
@@ -396,4 +417,10 @@ impl Story {
             self.world.step();
         }
     }
+}
+
+fn unnamed_liars(world: &World) -> Vec<AcceptorId> {
+    let statuses = world.keepers.iter().filter_map(|host| host.status(&world.cx));
+    let named = Vec::from_iter(statuses.flat_map(|it| Vec::from_iter(accused(&it).map(|it| it.0))));
+    Vec::from_iter(world.liars().into_iter().filter(|id| !named.contains(id)))
 }

@@ -63,8 +63,15 @@ fn a_leader_that_is_starved_of_cpu_is_replaced() {
 fn a_leader_that_is_starved_of_cpu_in_short_stops_is_replaced() {
     let mut story = busy();
     let (leader, ballot) = (story.leader(), story.highest_ballot());
+    let host = usize::from(leader.0);
+    story.world.keepers[host].longest_wait = Duration::ZERO;
+    story.wait(20 * SECOND);
+    let usual = std::mem::take(&mut story.world.keepers[host].longest_wait);
     story.starve(|_| vec![leader], (30 * MS, 40 * MS));
-    assert_eq!(story.highest_ballot(), ballot + 1, "a starved leader keeps the lead");
+    let starved = story.world.keepers[host].longest_wait;
+    assert!(starved > usual + 30 * MS, "the stops do no harm: {starved:?} against {usual:?}");
+    assert_ne!(story.highest_ballot(), ballot, "a starved leader keeps the lead");
+    assert_eq!(story.highest_ballot(), ballot + 1, "the lead goes round");
 }
 
 #[test]

@@ -58,15 +58,55 @@ fn a_leader_is_sent_each_copy_once() {
     });
 }
 
+/// K186. The leader has lost the acceptors, but feeds the standby until that campaigns.
+#[test]
+#[should_panic(expected = "the feed crossed the link in vain")]
+fn a_feed_that_is_on_its_way_to_a_candidate_is_not_fetched_again() {
+    let [unfed, fed] = [false, true].map(|is_fed| {
+        let mut story = with_an_archive(2);
+        let (leader, standby) = (story.leader(), story.standby(1));
+        story.world.kill(standby);
+        (0..2 * ARCHIVED).for_each(|key| story.put(key));
+        let acceptors = Vec::from_iter((1..=7).map(acceptor));
+        story.part_until(Node::Keeper(leader), &acceptors, Duration::from_hours(1));
+        story
+            .world
+            .acceptors
+            .iter_mut()
+            .for_each(|it| it.machine.slow_disk.per_fetch = 60_000 * MS);
+        if !is_fed {
+            story.require("no leader", |world| world.leader().is_none());
+        }
+        story.world.cx.network.downlinks.insert(standby, thin(10_000));
+        story.world.start(standby);
+        story.require_service("catching up");
+        story.world.cx.network.downlinks[&standby].carried_bytes as f64
+    });
+    assert!(fed < 1.5 * unfed, "the feed crossed the link in vain: {fed} bytes, not {unfed}");
+}
+
+/// It counts only until the refill is over, since challenges then fetch fragments too.
 #[test]
 fn a_leader_is_sent_each_fragment_once() {
-    require_no_copies(1, late(1300 * MS), |story| {
+    let [fast, slow] = [Uplink::default(), late(1300 * MS)].map(|link| {
+        let mut story = with_an_archive(1);
         story.trim();
         let keeper = Node::Keeper(story.leader());
         story.world.kill(keeper);
         story.wipe_keeper(keeper);
-        keeper
+        story.world.cx.network.downlinks.insert(keeper, link);
+        story.world.start(keeper);
+        story.require("every value", |world| {
+            let status = world.keepers[0].status(&world.cx);
+            status.is_some_and(|it| {
+                it.state == keeper::State::Leader && !it.lag.is_uncounted && it.lag.values == 0
+            })
+        });
+        let carried_bytes = story.world.cx.network.downlinks[&keeper].carried_bytes;
+        story.require_service("catching up");
+        carried_bytes as f64
     });
+    assert!(slow < 1.5 * fast, "each byte crossed {} times", slow / fast);
 }
 
 /// All keepers are lost just as a write is acknowledged, so no acceptor knows it to be committed.
@@ -193,10 +233,7 @@ fn require_no_copies(keepers: usize, slow: Uplink, prepare: fn(&mut Story) -> No
 /// another run on a slow one. Returns how many times as much that carried.
 fn count_copies(keepers: usize, slow: Uplink, prepare: fn(&mut Story) -> Node) -> f64 {
     let [fast, slow] = [Uplink::default(), slow].map(|link| {
-        let tuning = Tuning { separate_value_bytes: 1, segment_bytes: 2000, ..Tuning::default() };
-        let mut story = calm(tuning, |scenario| scenario.keepers = keepers);
-        story.require_service("the first start");
-        (0..ARCHIVED).for_each(|key| story.put(key));
+        let mut story = with_an_archive(keepers);
         let node = prepare(&mut story);
         story.world.cx.network.downlinks.insert(node, link);
         story.world.start(node);
@@ -211,6 +248,14 @@ fn count_copies(keepers: usize, slow: Uplink, prepare: fn(&mut Story) -> Node) -
         story.world.cx.network.downlinks[&node].carried_bytes
     });
     slow as f64 / fast as f64
+}
+
+fn with_an_archive(keepers: usize) -> Story {
+    let tuning = Tuning { separate_value_bytes: 1, segment_bytes: 2000, ..Tuning::default() };
+    let mut story = calm(tuning, |scenario| scenario.keepers = keepers);
+    story.require_service("the first start");
+    (0..ARCHIVED).for_each(|key| story.put(key));
+    story
 }
 
 /// Also returns a standby that is down, and far behind a trim point that keeps moving.

@@ -286,6 +286,11 @@ impl Outgoing {
         Some(self.stream.capacity())
     }
 
+    /// Lets the connection's other calls have the part of its window that this one was given.
+    pub fn release_capacity(&mut self) {
+        self.stream.reserve_capacity(0);
+    }
+
     /// This does nothing to a stream that the client has reset.
     pub fn reset(&mut self) {
         self.stream.send_reset(Reason::INTERNAL_ERROR);

@@ -18,7 +18,7 @@ use tokio::sync::Semaphore;
 use tonic::Status;
 
 use crate::admission::{Admission, ConnectionLoad};
-use crate::answer::LONG_READ;
+use crate::answer::{LONG_READ, SHORT_READ};
 use crate::errors;
 use crate::importer::Importer;
 use crate::pool::{Grant, Pool, Room};
@@ -134,6 +134,7 @@ pub struct ConnectionQuota {
     watches: Room,
     first_watch_call: Room,
     pub pages: Room,
+    backlog_turn: Semaphore,
     pub small_pages: Room,
     /// Reads of all shards, each of which is made of other reads.
     pub scatters: Room,
@@ -211,6 +212,7 @@ impl ConnectionQuota {
             watches: keeper.watches.room_up_to(client, CONNECTION_WATCH_BYTES),
             first_watch_call: Pool::new(1).room(client),
             pages: responses(&keeper.pages),
+            backlog_turn: Semaphore::new(1),
             small_pages: keeper.small_pages.room(client),
             scatters: keeper.scatters.room_up_to(client, CONNECTION_LONG_READ_BYTES),
             tiny_responses: responses(&keeper.tiny_responses),
@@ -291,6 +293,13 @@ impl ConnectionQuota {
     pub fn watch_call(&self) -> Option<Grant> {
         self.call(0)?;
         self.first_watch_call.try_take(1).or_else(|| self.watch(WATCH_CALL_BYTES))
+    }
+
+    /// Room for a page of a watch that is behind. Such watches ask one at a time, so that another
+    /// does not wait until each of them has been sent a page.
+    pub async fn page_of_backlog(&self) -> Grant {
+        let _turn = self.backlog_turn.acquire().await.expect("it is never closed");
+        self.pages.wait(SHORT_READ.response_bytes).await
     }
 
     /// Room for one more watch, until the result is dropped.

@@ -640,9 +640,13 @@ impl Call {
     }
 
     /// Room for the largest short page. What a page does not need of it is given back.
-    async fn room_for_page(&self) -> Vec<Grant> {
-        let (bytes, shared) = (SHORT_READ.response_bytes, &self.connection.quota.pages);
-        vec![self.page_bytes.wait(bytes).await, shared.wait(bytes).await]
+    async fn room_for_page(&self, is_behind: bool) -> Vec<Grant> {
+        let (bytes, quota) = (SHORT_READ.response_bytes, &self.connection.quota);
+        let own = self.page_bytes.wait(bytes).await;
+        match is_behind {
+            true => vec![own, quota.page_of_backlog().await],
+            false => vec![own, quota.pages.wait(bytes).await],
+        }
     }
 
     async fn room_for_small_page(&self) -> Vec<Grant> {

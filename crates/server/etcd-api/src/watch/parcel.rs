@@ -15,7 +15,6 @@ use tokio::sync::Notify;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::source::{Page, Source};
-use crate::answer::SHORT_READ;
 use crate::connection::Connection;
 use crate::grpc::{self, Outgoing};
 use crate::pool::Grant;
@@ -85,13 +84,25 @@ impl Parcel {
             let mut unsent = None;
             while unsent != Some(0) {
                 let capacity = to.await_capacity(unsent.unwrap_or(1), &may_stall).await?;
-                let Some(mut response) = self.response(number, connection).await else {
+                let in_hand = self.response(number);
+                let was_emptied = in_hand.is_err();
+                let response = match in_hand {
+                    Ok(response) => Some(response),
+                    Err(hash) => {
+                        // The calls that have room need the connection's window to give that back.
+                        to.release_capacity();
+                        self.read_again(number, hash, connection).await
+                    }
+                };
+                let Some(mut response) = response else {
                     to.reset();
                     return None;
                 };
                 if let Some(unsent) = unsent {
                     response.advance(response.len() - unsent);
                     let part = response.split_to(capacity.min(unsent));
+                    // This one may have to wait for the window, and must not keep the page meanwhile.
+                    let part = if was_emptied { Bytes::copy_from_slice(&part) } else { part };
                     to.send_part(grpc::holding(part, call_room.clone()))?;
                 } else {
                     to.open_message(&connection.api.header(self.shard), &mut response)?;
@@ -103,13 +114,22 @@ impl Parcel {
         Some(())
     }
 
-    async fn response(&self, number: usize, connection: &Connection) -> Option<Bytes> {
-        let wanted = match &*self.contents.lock() {
-            Contents::Responses(responses) => return Some(responses[number].clone()),
-            Contents::Emptied { hash } => *hash,
-        };
+    /// Or else the hash of those that were given up.
+    fn response(&self, number: usize) -> Result<Bytes, u128> {
+        match &*self.contents.lock() {
+            Contents::Responses(responses) => Ok(responses[number].clone()),
+            Contents::Emptied { hash } => Err(*hash),
+        }
+    }
+
+    async fn read_again(
+        &self,
+        number: usize,
+        wanted: u128,
+        connection: &Connection,
+    ) -> Option<Bytes> {
         let Connection { api, quota, .. } = connection;
-        let room = vec![quota.pages.wait(SHORT_READ.response_bytes).await];
+        let room = vec![quota.page_of_backlog().await];
         let source = Source { api, shard: self.shard, client: quota.client };
         let mut page = source.page(&self.watch, quota, room).await.ok()?;
         // There may be more by now.

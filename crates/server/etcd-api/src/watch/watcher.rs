@@ -48,6 +48,8 @@ pub struct Watcher {
     audited_at: Instant,
     /// See [`records::watch::page`].
     nears_erasure: bool,
+    /// Whether its last page was full.
+    is_behind: bool,
     /// Ends once it has been sent.
     last_page: Option<oneshot::Receiver<()>>,
     meter: meters::Watch,
@@ -72,6 +74,7 @@ impl Watcher {
             spoke_at: Instant::now(),
             audited_at: Instant::now(),
             nears_erasure: false,
+            is_behind: false,
             last_page: None,
             meter: meters::Watch::begin(shard.0),
             _room: room,
@@ -185,10 +188,10 @@ impl Watcher {
             let bytes = page.response.weight();
             page.shrink_room();
             watch.start_revision = revision(&page.response.rest) + 1;
-            let reads_on =
-                bytes >= records::watch::PAGE_BYTES && !page.is_long && self.call.may_read_ahead();
+            self.is_behind = bytes >= records::watch::PAGE_BYTES;
+            let reads_on = self.is_behind && !page.is_long && self.call.may_read_ahead();
             pages.push(page);
-            let room = reads_on.then(|| self.call.room_for_page().now_or_never()).flatten();
+            let room = reads_on.then(|| self.call.room_for_page(true).now_or_never()).flatten();
             let Some(room) = room else { return Ok(pages) };
             page = source.page(&watch, &self.call.connection.quota, room).await?;
         }
@@ -198,13 +201,13 @@ impl Watcher {
     async fn first_page(&self, source: Source<'_>) -> Result<Page, Status> {
         let (room, is_small) = tokio::select! {
             biased;
-            room = self.call.room_for_page() => (room, false),
+            room = self.call.room_for_page(self.is_behind) => (room, false),
             room = self.call.room_for_small_page() => (room, true),
         };
         let room = match is_small {
             true => match source.small_page(&self.watch, room).await? {
                 Some(page) => return Ok(page),
-                None => self.call.room_for_page().await,
+                None => self.call.room_for_page(self.is_behind).await,
             },
             false => room,
         };

@@ -9,3 +9,8 @@
 **Fix.** The gateway gives the call up, with HTTP's 504 or a last line. A write's outcome is then unknown.
 
 **Test.** `TestAJSONCallEndsAtItsGrpcTimeout`.
+
+## A busy stream still outlived it
+
+A check of that fix found this by reading. The timer was looked at only while the gateway waited for a response, and a watch with a slow reader always has one ready.
+The deadline is now checked before each response. `a_stream_that_always_has_a_response_ready_ends_at_its_deadline` failed before.

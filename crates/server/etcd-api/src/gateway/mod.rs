@@ -203,8 +203,12 @@ async fn only<T>(responses: impl Stream<Item = Result<T, Status>>) -> Result<T, 
 /// A client of gRPC gives up its call by itself. For one of JSON the gateway does, as etcd's does.
 async fn within<T>(deadline: Option<Instant>, step: impl Future<Output = T>) -> Result<T, Status> {
     let Some(deadline) = deadline else { return Ok(step.await) };
-    let outcome = timeout_at(deadline, step).await;
-    outcome.map_err(|_| Status::deadline_exceeded("context deadline exceeded"))
+    let too_late = || Status::deadline_exceeded("context deadline exceeded");
+    // A timer never stops a step that is ready, and a busy stream's always are.
+    if Instant::now() >= deadline {
+        return Err(too_late());
+    }
+    timeout_at(deadline, step).await.map_err(|_| too_late())
 }
 
 fn all_within(
@@ -252,5 +256,22 @@ fn http_status(code: Code) -> StatusCode {
         Code::DeadlineExceeded => StatusCode::GATEWAY_TIMEOUT,
         Code::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
         _ => StatusCode::INTERNAL_SERVER_ERROR,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stream_that_always_has_a_response_ready_ends_at_its_deadline() {
+        let (patience, busy) = (Duration::from_secs(1), stream::repeat(Ok(Bytes::new())).boxed());
+        let mut responses = all_within(Some(Instant::now() + patience), busy).boxed();
+        assert!(responses.try_next().await.is_ok());
+        tokio::time::advance(patience).await;
+        let last = responses.try_next().await;
+        assert_eq!(last.map_err(|it| it.code()), Err(Code::DeadlineExceeded));
     }
 }

@@ -96,21 +96,28 @@ function withId(call) {
   return intercepted(call, (options, nextCall) => new InterceptingCall(nextCall(options), { start }), { deadline });
 }
 
-class Client extends Etcd3 {
-  // A single renewal is a stream, which the library does not try again.
-  lease(...terms) {
-    const lease = super.lease(...terms);
+// A single renewal is a stream, which the library does not try again.
+function withRenewals(space) {
+  const [newLease, newSpace] = [space.lease.bind(space), space.namespace.bind(space)];
+  space.namespace = (prefix) => withRenewals(newSpace(prefix));
+  space.lease = (...terms) => {
+    const lease = newLease(...terms);
     const renew = lease.keepaliveOnce.bind(lease);
-    lease.keepaliveOnce = (options) => persist(() => renew({ ...options, deadline: endOfTry(options) }));
+    lease.keepaliveOnce = async (options) => {
+      // It has had its tries, and would give each of these the same error.
+      await lease.grant();
+      return persist(() => renew({ ...options, deadline: endOfTry(options) }));
+    };
     return lease;
-  }
+  };
+  return space;
 }
 
 // Reads the variables that etcdctl does.
 export function connect() {
   const file = (name) => readFileSync(process.env[`ETCDCTL_${name}`]);
   const keepers = [];
-  return new Client({
+  const client = new Etcd3({
     hosts: process.env.ETCDCTL_ENDPOINTS.split(","),
     credentials: { rootCertificate: file("CACERT"), privateKey: file("KEY"), certChain: file("CERT") },
     grpcOptions: {
@@ -127,4 +134,5 @@ export function connect() {
       host: () => shunning(keepers),
     },
   });
+  return withRenewals(client);
 }

@@ -17,12 +17,15 @@ function withField(name, value) {
 await client.put("k").value("v").options(withField("blindlog-user", "a&b"));
 await client.kv.compact({ revision: 1 }, withField("blindlog-request-id", "own"));
 await assert.rejects(client.get("k").exec(), /permission denied/);
-const lease = client.lease(15, { autoKeepAlive: false });
+const lease = client.namespace("a/").namespace("b/").lease(15, { autoKeepAlive: false });
 assert.equal((await lease.keepaliveOnce()).TTL, "15");
 // No delete is ever answered. The tries must end with the caller's deadline, and not after five minutes.
 const deadline = new Date(Date.now() + 500);
 const late = setTimeout(() => assert.fail("a call went on past its deadline"), 30_000);
 await assert.rejects(client.delete().key("k").options({ deadline }).exec());
+// The error of a grant is final, though its kind may pass.
+const ungranted = client.lease(15, { autoKeepAlive: false, deadline });
+await assert.rejects(ungranted.keepaliveOnce(), /DEADLINE_EXCEEDED/);
 clearTimeout(late);
 client.close();
 

@@ -17,4 +17,8 @@ Reading a watch's shard from there would be worse: the proxy merges watchers by 
 **Tests.** `TestACompactBehindTheProxyCostsNoOtherShardItsHistory`, `TestAWatchOfOneShardBehindTheProxyIsAnswered` and `TestAKeeperWithoutASeatKnowsTheProxy`.
 
 **Cost.** The proxy drops the reason for a cancellation. A Go program that shares the proxy's certificate is answered in the same ways. On a new connection, its Compact without a shard waits 250 ms, and the cancellation of a watch with the proxy's options 2 s.
-Until `upgrade`, only the keeper that has the proxy's own watch knows it.
+
+## What is still open
+
+Until `upgrade`, only the keeper that has the proxy's own watch knows it. The others must be told, and a keeper sends nothing that 0.2.0 cannot read until then. Keepers of 0.2.0 would behave as before in any case.
+`TestEveryKeeperKnowsTheProxyBeforeTheUpgrade` is expected to fail, and the same test passes after the upgrade.

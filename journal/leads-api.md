@@ -51,7 +51,8 @@ Independent checks ended their reports with leads that they had no time for. The
 
 ## From the last checks of these fixes
 
-Each is from reading, and was not reached.
-
-- A JSON watch that always has events ready may outlive its `Grpc-Timeout`.
-- In the Node example, `keepaliveOnce` retries a failed grant's stored error, and leases from `namespace()` miss the retry.
+| lead | outcome |
+|---|---|
+| A JSON watch that always has events ready outlives its `Grpc-Timeout` | Reproduced in a test of the gateway, and [fixed](bugs/json-ignored-its-timeout.md#a-busy-stream-still-outlived-it). |
+| In the Node example, `keepaliveOnce` retries a failed grant's stored error | Reproduced, and [fixed](bugs/node-renewals-that-missed-their-tries.md). |
+| There, leases from `namespace()` miss the retry | Reproduced, and [fixed](bugs/node-renewals-that-missed-their-tries.md). |

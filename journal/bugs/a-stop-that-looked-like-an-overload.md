@@ -13,4 +13,9 @@
 ## What is still open
 
 A write that has been sent to the leader, and is still unanswered 3.5 s after the signal, ends with an unknown outcome. It may take all 5 s of `request_timeout`, and the process must have [ended by then](a-stop-within-five-seconds.md).
-No fix keeps both promises. `a_write_that_was_sent_before_the_signal_gets_its_outcome` is expected to fail.
+`a_write_that_was_sent_before_the_signal_gets_its_outcome` is expected to fail.
+
+**What was tried.** Calls were given 4.6 s, which is enough for that test's write. A stop without a quorum then took 5.1 s, and `TestALeaderWithNoStandbyStopsInFiveSecondsWhateverItsClientsDo` failed. That was taken back.
+
+**No fix is possible.** The outcome may not exist yet when the process ends, so no keeper could be asked for it. Two runs on real processes froze the acceptors, sent a put to a standby, and stopped that standby.
+In the first the acceptors were then thawed, and the put was applied. In the second they were restarted and the leader was killed, and it was not. Until the standby had ended, the runs were the same, so any other answer than "unknown" is wrong in one of them.

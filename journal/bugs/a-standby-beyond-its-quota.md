@@ -13,7 +13,19 @@ Once deletes have made room it fetches what it lacks. It also does so if no othe
 
 **Cost.** Such a standby lacks values, so it is no spare for reads either.
 
+## Leading alone, it dropped the history in vain
+
+**Cause.** After a minute any shortage of the leader's cost history, in growing steps. Such a keeper is still low when all of it is gone.
+
+**Fix.** While a keeper is away, the leader's shortage costs no history if its disk has room and the shard's present records alone exceed its quota. Puts are refused either way.
+Once deletes have brought the records under the quota, history goes as before, so deleting still makes room.
+
+**Test.** `a_lone_keeper_whose_quota_is_too_small_for_the_records_keeps_the_history`, in the simulator, with the mutant `a-small-quota-costs-history`.
+
 ## What is still open
 
-Records under `separate_value_bytes` lie in the headers, as the deletes do, so a standby must take them all. `a_standby_takes_no_more_small_records_than_its_quota_and_its_reserve`, in `store`, is expected to fail.
+Records under `separate_value_bytes` lie in the headers, as the deletes do, so a standby must take them all. One that stopped would have to start over, and the cluster would have a copy less meanwhile.
+`TestAStandbyKeepsToASmallQuotaWithRecordsInTheHeaders` shows it on real processes, and is expected to fail. The test of separate values is its control.
 Shards that catch up together can also pass the limit by what the others have yet to write.
+
+A leader knows only its own shard's history, and not what its records take in files and the index. So history still goes if the records are a little under the quota, or exceed it only with the other shards'.

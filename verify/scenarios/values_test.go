@@ -37,6 +37,16 @@ func TestAStandbyKeepsToASmallQuotaAndRecoversAfterDeletes(t *testing.T) {
 	withValues(t, "ssms", separated.Small, separated.StandbyWithASmallQuota)
 }
 
+// Open bug K165. The test above is its control: there the records have separate values.
+func TestAStandbyKeepsToASmallQuotaWithRecordsInTheHeaders(t *testing.T) {
+	tuning := maps.Clone(separated.Small)
+	tuning["separate_value_bytes"] = "1MiB"
+	withValues(t, "ssms", tuning, func(t *trial.Trial) {
+		separated.OverfillStandby(t)
+		t.Abandon()
+	})
+}
+
 func TestAStandbyFullOfDeadValuesKeepsToItsQuota(t *testing.T) {
 	withValues(t, "ssms", separated.Small, separated.StandbyFullOfDeadValues)
 }

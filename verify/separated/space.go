@@ -67,11 +67,11 @@ func FullOfDeadValues(t *trial.Trial) {
 	t.Restore()
 }
 
-// StandbyWithASmallQuota has three times a standby's quota and reserve saved, and then deleted. It needs Small.
-func StandbyWithASmallQuota(t *trial.Trial) {
+// OverfillStandby has three times a standby's quota and reserve saved. It needs Small.
+func OverfillStandby(t *trial.Trial) (leader *cluster.Node, victim cluster.Nodes) {
 	const quotaBytes, reserveBytes = 8 << 20, 8 << 20
-	leader := t.Leader()
-	victim := t.Pick(1, t.Keepers().Except(leader))
+	leader = t.Leader()
+	victim = t.Pick(1, t.Keepers().Except(leader))
 	t.Inflict(trial.Kill, victim)
 	t.Must(victim.Retune(map[string]any{"quota_bytes": quotaBytes}))
 	t.Restore()
@@ -85,8 +85,14 @@ func StandbyWithASmallQuota(t *trial.Trial) {
 		return nil
 	})
 	// The last message that it took comes on top.
-	used := valueBytes(victim[0])
+	used := victim[0].DiskBytes()
 	t.Require(used <= 2*(quotaBytes+reserveBytes), "%v holds %d MiB, far beyond its quota", victim, used>>20)
+	return leader, victim
+}
+
+// StandbyWithASmallQuota overfills a standby, and then deletes the records. It needs Small.
+func StandbyWithASmallQuota(t *trial.Trial) {
+	leader, victim := OverfillStandby(t)
 	t.ReadBack(t.Keepers().Except(victim...))
 
 	remove(t, leader, t.Partitions[0]+"bulk/")

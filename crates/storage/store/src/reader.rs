@@ -255,6 +255,12 @@ impl Reader {
         self.shared.space.lock().quota_left_bytes.is_none_or(|left| left < waiting)
     }
 
+    /// Whether its disk has room, and its quota is too small even without so many bytes of history.
+    pub fn outgrows_quota_without(&self, history_bytes: u64) -> bool {
+        let present_bytes = self.usage().live_bytes.saturating_sub(history_bytes);
+        self.shared.space.lock().sole_quota_bytes.is_some_and(|quota| present_bytes > quota)
+    }
+
     /// Whether it should be given no more entries or values, for lack of space. What it has been
     /// given counts: until that is written, no checkpoint covers it, and no trim gets past it.
     pub fn is_full(&self) -> bool {

@@ -3,7 +3,8 @@
 //!
 //! Puts stop whenever the next slot would need a disk that is low. That is also so for a moment
 //! while an acceptor with room restarts, or until a standby with room has taken over. And it is so by
-//! a limit that is only in a node's own file, which nobody has agreed to.
+//! a limit that is only in a node's own file, which nobody has agreed to. A keeper whose quota is too
+//! small for the present records gains nothing from the history, so it waits for one with room.
 //!
 //! Garbage and passes make a disk low too, and cleaning ends that. So the history stays while
 //! cleaning gains room. And a shortage that begins during a pass is taken to be the pass's own, since
@@ -94,18 +95,21 @@ impl Shortage {
         let is_of_pass = spell.began_in_pass && is_passing;
         let is_borrowed = is_of_pass && !room.and(usage.room).is_critical;
 
-        let counts = (leader.is_low_as_committed() || is_keeper_low(cx))
+        let is_all_low = every_keeper_is_low(leader, cx);
+        let is_own = is_keeper_low(cx)
+            && (is_all_low || !cx.log.reader().outgrows_quota_without(standing.history_bytes));
+        let counts = (leader.is_low_as_committed() || is_own)
             && !(is_borrowed && lasted < WAIT_FOR_PASS_MAX);
         let is_hopeless = counts
             && !(is_gaining || is_of_pass)
-            && (leader.every_quorum_is_low_on_space() || every_keeper_is_low(leader, cx));
+            && (leader.every_quorum_is_low_on_space() || is_all_low);
         let costs_history = self.has_waited(counts && !is_hopeless, now) || is_hopeless;
         let Spell { gains, forfeit, .. } = self.spell.as_mut().expect("it was just begun");
         if costs_history
             && (!forfeit.is_begun() || forfeit.is_dropped() && gains.are_over(standing, cx))
         {
             let own_part = usage.log_bytes as f64 / disk_bytes(&usage).max(1) as f64;
-            forfeit.take_step(short_bytes(leader, &usage, cx), own_part, standing);
+            forfeit.take_step(short_bytes(leader, &usage, is_own, cx), own_part, standing);
         }
         Verdict {
             is_low: true,
@@ -165,14 +169,14 @@ fn disk_bytes(usage: &Usage) -> u64 {
 
 /// The least that the disks lack, in bytes of records. An acceptor's room ends a quarter of the
 /// reserve before its disk does.
-fn short_bytes(leader: &Leader, usage: &Usage, cx: &Context) -> u64 {
+fn short_bytes(leader: &Leader, usage: &Usage, is_own: bool, cx: &Context) -> u64 {
     let (room, reserve_bytes) = (leader.room(), cx.settings.store.reserve_bytes);
     let shares_bytes = match () {
         () if !leader.is_low_as_committed() => 0,
         () if room.is_critical => reserve_bytes / 2,
         () => (reserve_bytes - reserve_bytes / 4).saturating_sub(room.bytes),
     };
-    let own_bytes = if is_keeper_low(cx) { usage.short_bytes } else { 0 };
+    let own_bytes = if is_own { usage.short_bytes } else { 0 };
     own_bytes.max(shares_bytes.saturating_mul(cx.settings.dealer.batch_to_share_ratio()))
 }
 

@@ -533,34 +533,6 @@ fn a_standby_whose_live_values_exceed_its_quota_still_gets_to_the_deletes() {
     assert!(standby.reader.bytes_on_disk() < QUOTA);
 }
 
-/// K165. A keeper gives its store entries unless that is full, or waits for a compaction. Beyond the
-/// quota it leaves out their separate values, and these records have none.
-#[test]
-#[should_panic(expected = "the standby is far beyond its quota")]
-fn a_standby_takes_no_more_small_records_than_its_quota_and_its_reserve() {
-    let (quota_bytes, reserve_bytes) = (1 << 20, 1 << 20);
-    let options = Options { separate_value_bytes: usize::MAX, ..scaled() };
-    let mut leader = Rig::new(in_memory(&options).0, options);
-    overwrite(&mut leader, 0..500);
-    assert!(leader.log.iter().all(|entry| entry.values.is_empty()));
-    let options = Options { quota_bytes: Some(quota_bytes), reserve_bytes, ..scaled() };
-    let (folder, ..) = in_memory(&options);
-    let mut store = folder.open().unwrap();
-    for entry in &leader.log {
-        let is_taken = (0..100).any(|_| {
-            store.maintainer.tick(Duration::from_millis(200));
-            store.settle().unwrap();
-            !store.reader.is_full() && !store.reader.must_wait_for_compaction(0)
-        });
-        if !is_taken {
-            break;
-        }
-        store.applier.apply(vec![entry.clone()]).unwrap();
-    }
-    let bytes = store.reader.bytes_on_disk();
-    assert!(bytes <= quota_bytes + reserve_bytes, "the standby is far beyond its quota");
-}
-
 /// TQ3. A change of the configuration is such a command, and may be large.
 #[test]
 fn a_command_that_heeds_no_hold_is_not_rationed_by_its_size() {

@@ -122,6 +122,30 @@ fn a_disk_that_is_barely_low_costs_only_the_oldest_history() {
     }
 }
 
+/// K165.
+#[test]
+fn a_lone_keeper_whose_quota_is_too_small_for_the_records_keeps_the_history() {
+    for separate_value_bytes in [1024, 100] {
+        let mut story = with_records(Small::Keepers, separate_value_bytes);
+        story.leave_room(Small::Keepers, 1 << 20);
+        story.delete(50..60);
+        story.wait(1000 * MS);
+        let oldest = story.oldest_revision();
+        let keepers = [0, 1, 2].map(|id| Node::Keeper(KeeperId(id)));
+        story.crash_for_good(&keepers);
+        story.world.cx.scenario.store.quota_bytes = Some(30 * RECORD_BYTES as u64);
+        story.world.condemned.remove(0);
+        story.world.start(keepers[0]);
+        story.require("the keeper to be low", is_low);
+        story.wait(100_000 * MS);
+        assert_eq!(story.oldest_revision(), oldest, "the history is gone");
+        // Deleting still makes room.
+        story.delete(1..50);
+        story.wait(60_000 * MS);
+        story.require_puts_to_resume(100);
+    }
+}
+
 #[test]
 fn a_liar_that_claims_to_be_low_pauses_no_pass() {
     let mut story = calm(small_files(1, RESERVE_BYTES), |scenario| {

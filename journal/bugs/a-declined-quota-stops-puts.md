@@ -12,4 +12,12 @@
 
 **Cost.** Some fifteen fault tests make disks low by just such an edit. Their files now claim the next version, and all else in them is as it was.
 
-**What is left.** A node that starts with an empty disk has heard of no commit. It takes the committed quota as soon as it has, but may keep its file's reserve until its next start. That costs no history.
+## The reserve of a node that starts empty (K167)
+
+**How it showed.** All keepers lost their disks, and started from files with a large reserve that was never applied. They refused puts until their next start.
+
+**Cause.** Such a node has heard of no commit. It took the committed quota as soon as it had, but kept its file's reserve.
+
+**Fix.** When a node first hears of a commit, its `Account` settles on the reserve that it would have started with had it known that commit. Every reader of the reserve takes the smaller of the two. A later change still waits for a restart.
+
+**Test.** `TestAReserveThatIsNotAppliedStopsNoPutAtEmptyKeepers`.

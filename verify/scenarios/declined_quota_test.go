@@ -48,6 +48,34 @@ func TestAQuotaThatIsNotAppliedStopsNoPut(t *testing.T) {
 	}
 }
 
+// K167: keepers that start empty have only their files to go by, until they hear of a commit.
+func TestAReserveThatIsNotAppliedStopsNoPutAtEmptyKeepers(t *testing.T) {
+	putAtEmptyKeepers(t, "reserve_bytes = '100TB'")
+}
+
+func TestAQuotaThatIsNotAppliedStopsNoPutAtEmptyKeepers(t *testing.T) {
+	putAtEmptyKeepers(t, "quota_bytes = '1KiB'")
+}
+
+func putAtEmptyKeepers(t *testing.T, edit string) {
+	const first = `history_age = "1h"`
+	d := deploy(t, deploymentOptions{tuning: first})
+	client := d.client(d.admin)
+	d.check(d.ledger(3).writeAll(client, time.Minute))
+	d.kill(allKeepers...)
+	for _, name := range allKeepers {
+		d.check(os.RemoveAll(d.folder(name, "data")))
+		d.editFile(d.folder(name, "cluster.toml"), func(text string) string {
+			return strings.Replace(text, first, first+"\n"+edit, 1)
+		})
+	}
+	d.start(allKeepers...)
+	var err error
+	if !d.within(cluster.Patience, func() bool { err = d.put(client, "any", ""); return err == nil }) {
+		t.Fatalf("a limit that was never committed stops puts: %v", err)
+	}
+}
+
 // ofNextVersion makes a node run by its file's limits, as it does until it has heard of that version.
 func ofNextVersion(text string) string {
 	return "version = 1\n" + regexp.MustCompile(`(?m)^version = 0\b.*\n`).ReplaceAllString(text, "")

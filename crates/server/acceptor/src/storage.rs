@@ -304,6 +304,7 @@ impl Storage {
 
     fn measure_space(&self) -> Result<()> {
         let Options { reserve_bytes, quota_bytes, .. } = self.options;
+        let reserve_bytes = self.account.settled_reserve(reserve_bytes);
         let quota_bytes = self.account.raised_quota(quota_bytes);
         let claim = Claim {
             used_bytes: self.share_reader.bytes_on_disk(),

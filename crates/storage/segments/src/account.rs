@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 
@@ -16,6 +16,7 @@ pub struct Account {
     claims: Arc<Mutex<BTreeMap<u64, Claim>>>,
     ballast: Arc<Ballast>,
     largest_quota_bytes: Arc<AtomicU64>,
+    settled_reserve_bytes: Arc<OnceLock<u64>>,
     committed: Arc<Mutex<Option<Limits>>>,
 }
 
@@ -58,6 +59,17 @@ impl Account {
     /// once. A smaller one waits for a restart, when [`Claim::opened_bytes`] leaves room to delete.
     pub fn raise_quota(&self, quota_bytes: Option<u64>) {
         self.largest_quota_bytes.fetch_max(quota_bytes.unwrap_or(u64::MAX), Relaxed);
+    }
+
+    /// A node that started empty had only its file to go by, so a smaller reserve counts once it has
+    /// heard of a commit. Later calls change nothing: a new reserve waits for a restart.
+    pub fn settle_reserve(&self, reserve_bytes: u64) {
+        self.ballast.lower_reserve(*self.settled_reserve_bytes.get_or_init(|| reserve_bytes));
+    }
+
+    /// For a log that was opened with `reserve_bytes`.
+    pub fn settled_reserve(&self, reserve_bytes: u64) -> u64 {
+        self.settled_reserve_bytes.get().map_or(reserve_bytes, |it| reserve_bytes.min(*it))
     }
 
     /// A node that had not heard of its file's version runs by the limits there, which may be an edit that is

@@ -39,7 +39,7 @@ const FIRST_STEP_BYTES: u64 = 4096;
 pub struct Ballast {
     /// Locked while the file changes.
     path: Mutex<PathBuf>,
-    reserve_bytes: u64,
+    reserve_bytes: AtomicU64,
     /// Zero once the file system has failed to hold any.
     wanted_bytes: AtomicU64,
     /// By the node, since the time in `counted_from`.
@@ -55,7 +55,7 @@ impl Ballast {
     pub fn find(folder: &Path, reserve_bytes: u64) -> Self {
         let path = folder.join(BALLAST_FILE);
         Self {
-            reserve_bytes,
+            reserve_bytes: reserve_bytes.into(),
             wanted_bytes: IDLE_BYTES.min(reserve_bytes / RESERVE_DIVISOR).into(),
             written_bytes: 0.into(),
             counted_from: None.into(),
@@ -68,6 +68,11 @@ impl Ballast {
 
     pub fn bytes(&self) -> u64 {
         self.held_bytes.load(Relaxed)
+    }
+
+    pub(crate) fn lower_reserve(&self, reserve_bytes: u64) {
+        self.reserve_bytes.fetch_min(reserve_bytes, Relaxed);
+        self.inodes.reserve_bytes.fetch_min(reserve_bytes, Relaxed);
     }
 
     pub(crate) fn count_write(&self, bytes: usize) {
@@ -134,7 +139,7 @@ impl Ballast {
     /// Takes its room again, once half of the reserve is free. A disk that lacks only inodes has that
     /// room once in each run, so that restarts do not use it up.
     pub fn refill(&self, free_bytes: u64) {
-        let is_ample = |bytes| bytes >= self.reserve_bytes / 2;
+        let is_ample = |bytes| bytes >= self.reserve_bytes.load(Relaxed) / 2;
         let is_first = self.is_first_refill.swap(false, Relaxed);
         if is_ample(free_bytes) {
             self.inodes.refill();
@@ -167,7 +172,8 @@ impl Ballast {
     fn follow_load(&self) {
         let Some(mut from) = self.counted_from.try_lock() else { return };
         let needed_bytes = (2 * self.written_bytes.load(Relaxed)).next_power_of_two();
-        let bytes = needed_bytes.min(BYTES_MAX).min(self.reserve_bytes / RESERVE_DIVISOR);
+        let bytes =
+            needed_bytes.min(BYTES_MAX).min(self.reserve_bytes.load(Relaxed) / RESERVE_DIVISOR);
         _ = self.wanted_bytes.try_update(Relaxed, Relaxed, |it| (it > 0).then_some(it.max(bytes)));
         if from.is_none_or(|at| at.elapsed() >= FLIGHT_TIME) {
             *from = Some(Instant::now());

@@ -10,7 +10,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use rustix::fs::{CWD, RenameFlags, StatVfs, renameat_with};
 
@@ -36,7 +36,7 @@ const UNSIZED_BYTES: u64 = 1 << 50;
 #[derive(Debug, Default)]
 pub(crate) struct Inodes {
     folder: Option<PathBuf>,
-    reserve_bytes: u64,
+    pub reserve_bytes: AtomicU64,
     may_lack_files: AtomicBool,
     were_low: AtomicBool,
 }
@@ -45,7 +45,12 @@ impl Inodes {
     /// For the node whose folder this is. It changes nothing.
     pub fn new(folder: &Path, reserve_bytes: u64) -> Self {
         let folder = Some(folder.join(FOLDER));
-        Self { folder, reserve_bytes, may_lack_files: true.into(), were_low: false.into() }
+        Self {
+            folder,
+            reserve_bytes: reserve_bytes.into(),
+            may_lack_files: true.into(),
+            were_low: false.into(),
+        }
     }
 
     /// The free bytes of a file system, or what its free inodes are worth if that is less.
@@ -59,7 +64,7 @@ impl Inodes {
             return free_bytes;
         }
         let spare = space.f_favail.saturating_sub(FREE_MIN);
-        let worth_bytes = spare.saturating_mul(self.reserve_bytes / FREE_PER_RESERVE);
+        let worth_bytes = spare.saturating_mul(self.reserve_bytes.load(Relaxed) / FREE_PER_RESERVE);
         let are_low = spare < FREE_PER_RESERVE && worth_bytes < free_bytes;
         if !self.were_low.swap(are_low, Relaxed) && are_low {
             tracing::warn!("low on space for files: {} inodes are free", space.f_favail);

@@ -315,9 +315,10 @@ impl Executor {
     }
 
     fn share_out(&mut self, room: Room) {
+        self.budget.reserve_bytes = self.options.reserve_bytes();
         self.budget.begin_run(room, self.rewriter.pacer.squeeze_progress());
         // A batch that the acceptors had to turn away would stop the log.
-        let fitting = (room.bytes / 2).max(self.options.reserve_bytes / 8) / self.options.shards;
+        let fitting = (room.bytes / 2).max(self.options.reserve_bytes() / 8) / self.options.shards;
         self.tx.fitting_bytes = fitting as usize;
     }
 

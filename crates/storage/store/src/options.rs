@@ -56,6 +56,7 @@ pub struct Options {
     pub recent_bytes: u64,
     pub cache: Cache,
     pub scrub_pace: Pace,
+    /// As it started. See [`Self::reserve_bytes()`].
     pub reserve_bytes: u64,
     pub quota_bytes: Option<u64>,
     /// The same for all stores on one disk.
@@ -105,6 +106,11 @@ impl Options {
             account: Account::default(),
             shards: 1,
         }
+    }
+
+    /// The one in force.
+    pub fn reserve_bytes(&self) -> u64 {
+        self.account.settled_reserve(self.reserve_bytes)
     }
 
     pub fn value_files(&self) -> values::Options {

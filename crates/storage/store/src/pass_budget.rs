@@ -32,7 +32,7 @@ pub(crate) enum Writer {
 }
 
 pub(crate) struct PassBudget {
-    reserve_bytes: u64,
+    pub reserve_bytes: u64,
     shards: u64,
     room: Room,
     is_squeezing: bool,

@@ -74,7 +74,8 @@ impl IndexSize {
 impl Space {
     /// `total` is that of all shards on the disk.
     pub fn new(options: &Options, free_bytes: u64, total: Claim) -> Self {
-        let Options { reserve_bytes: reserve, quota_bytes, value_file_bytes, .. } = *options;
+        let Options { quota_bytes, value_file_bytes, .. } = *options;
+        let reserve = options.reserve_bytes();
         let Claim { used_bytes: used, owed_bytes: owed, doubled_bytes, .. } = total;
         let doubled = doubled_bytes.min(reserve / 2);
         let quota = options.account.raised_quota(quota_bytes).unwrap_or(u64::MAX);
@@ -108,7 +109,7 @@ impl Space {
 
 /// With more used than this, deletes have spent their half of the reserve.
 pub(crate) fn critical_bytes(quota_bytes: u64, options: &Options) -> u64 {
-    quota_bytes.saturating_add(options.reserve_bytes / 2)
+    quota_bytes.saturating_add(options.reserve_bytes() / 2)
 }
 
 /// How much the disk under `folder` has for shards that join those of `account`.

@@ -170,7 +170,7 @@ fn disk_bytes(usage: &Usage) -> u64 {
 /// The least that the disks lack, in bytes of records. An acceptor's room ends a quarter of the
 /// reserve before its disk does.
 fn short_bytes(leader: &Leader, usage: &Usage, is_own: bool, cx: &Context) -> u64 {
-    let (room, reserve_bytes) = (leader.room(), cx.settings.store.reserve_bytes);
+    let (room, reserve_bytes) = (leader.room(), cx.settings.store.reserve_bytes());
     let shares_bytes = match () {
         () if !leader.is_low_as_committed() => 0,
         () if room.is_critical => reserve_bytes / 2,

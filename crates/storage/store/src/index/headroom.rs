@@ -40,7 +40,7 @@ impl Headroom {
 
     /// Merging a whole tree frees little, so it may use only what puts could.
     pub fn to_merge_all(&self, tree_bytes: u64) -> u64 {
-        tree_bytes + self.reserve_bytes + self.account.total().owed_bytes
+        tree_bytes + self.reserve_bytes() + self.account.total().owed_bytes
     }
 
     /// If the disk cannot be asked, the write that follows will say why.
@@ -88,10 +88,14 @@ impl Headroom {
     }
 
     pub fn step_bytes(&self) -> u64 {
-        (self.reserve_bytes / 256).clamp(4096, 1 << 20)
+        (self.reserve_bytes() / 256).clamp(4096, 1 << 20)
     }
 
     fn merge_floor_bytes(&self) -> u64 {
-        self.reserve_bytes / 4
+        self.reserve_bytes() / 4
+    }
+
+    fn reserve_bytes(&self) -> u64 {
+        self.account.settled_reserve(self.reserve_bytes)
     }
 }

@@ -30,4 +30,4 @@ that it got its blocks, or a node on ZFS would admit writes into room that it do
 
 ## Not covered
 
-ZFS was not run. A btrfs whose metadata is full was not tried, and the ballast, which is data, would not help there. Nor does it if a snapshot holds its blocks.
+ZFS was not run. A btrfs whose metadata is full was not tried, and the ballast, which is data, would not help there. Nor does it [if a snapshot holds its blocks](bugs/limits-that-df-hides.md).

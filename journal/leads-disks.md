@@ -19,8 +19,9 @@
 | The page cache's size is read from the root cgroup | Not reached. |
 | A short outage passes for a clock that was set | Its kin on full disks is [fixed](bugs/a-stall-that-moved-dates.md). The case itself was not run. |
 | K106 | [Fixed](bugs/a-start-with-the-clocks-ahead.md) earlier. |
-| K134: a full ZFS, or btrfs with snapshots | Not run. It is now in the known issues. |
+| K134: a full ZFS, or btrfs with snapshots | [Reproduced on btrfs](bugs/limits-that-df-hides.md), and open. ZFS was not run. |
 | K162 | It is in the known issues, and was not worked on. |
 | K168 | The move was [fixed](bugs/descriptors.md) earlier. The error's text stays, since etcd's clients match it. |
-| A17: a user's disk quota | Open by reading, and now in the known issues. Giving up the ballast would not do: with no stage at which puts are refused, they would spend it at once. |
-| K167: a node that starts empty keeps its file's reserve | Left. It can stop puts until that node's next start, and costs no history. |
+| A17: a user's disk quota | [Reproduced with a btrfs qgroup](bugs/limits-that-df-hides.md), and open. |
+| K167: a node that starts empty keeps its file's reserve | [Fixed](bugs/a-declined-quota-stops-puts.md#the-reserve-of-a-node-that-starts-empty-k167). |
+| Barely low disks with 200-byte records once lost all history | Did not show in nine runs on real processes, with keepers or acceptors at their quota. Each took one step, and kept 56 to 91% of the overwrites. Counting revisions misleads: one run kept 19 of 451, but only 34 had overwritten anything. |

@@ -41,4 +41,7 @@ at 250 million records a pass takes ten minutes, so a client that deletes 1 MiB 
 **Cost.** Clients can spend up to a quarter more in one pass, and a large delete that is refused has been executed first.
 Large deletes stay rationed, at 8 MiB for each pass by default. More would spend the room that the pass needs in order to end.
 
-**Still open.** So a second large delete waits as before. `one_large_delete_does_not_hold_another_large_one_past_its_deadline` is expected to fail.
+**Still open.** So a second large delete waits as before. `one_large_delete_does_not_hold_another_large_one_past_its_deadline` is expected to fail, and the test of a small delete is its control.
+
+No budget can end that. A delete takes room until a pass has been over it. One of 1 MiB every 5 s comes to 120 MiB in a pass of ten minutes, and the sweep gets four times the clients' budget so that it gains on them.
+That is 600 MiB, where a critical disk has at most 384 MiB before the last eighth of the default reserve, and the pass needs a part of those. A first burst without rationing would pass the test, and only move the wait to a later delete. So nothing was built.

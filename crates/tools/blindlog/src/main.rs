@@ -133,7 +133,7 @@ fn main() -> ExitCode {
         Command::DiskKey(command) => disk_key::run(command),
         Command::Replace(args) => run_on(1, replace::run(args)),
     };
-    match outcome {
+    match outcome.and_then(|()| output::check_all_said()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             log.last_words(&error);

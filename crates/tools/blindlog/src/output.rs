@@ -1,13 +1,31 @@
 //! What commands print for people.
 
 use std::fmt::Display;
-use std::io::Write;
+use std::io::{self, ErrorKind, Write};
+use std::sync::OnceLock;
 
+use anyhow::{Result, bail};
 use comfy_table::{Table, presets};
 
-/// Like `println!`, but carries on if the reader has gone, as it does after `| head`.
+static FIRST_FAILURE: OnceLock<io::Error> = OnceLock::new();
+
+/// Like `println!`, but a failure stops no command halfway. [`check_all_said`] reports it, unless the
+/// reader has gone, as it does after `| head`.
 pub fn say(line: impl Display) {
-    let _ = writeln!(std::io::stdout(), "{line}");
+    if let Err(error) = writeln!(io::stdout(), "{line}")
+        && error.kind() != ErrorKind::BrokenPipe
+    {
+        _ = FIRST_FAILURE.set(error);
+    }
+}
+
+pub fn check_all_said() -> Result<()> {
+    match FIRST_FAILURE.get() {
+        Some(error) => {
+            bail!("the command has run to its end, but its output is incomplete: {error}")
+        }
+        None => Ok(()),
+    }
 }
 
 /// Lines up `rows` in columns under `header`.

@@ -1,6 +1,7 @@
 //! What an installed program brings with it.
 
-use std::process::Command;
+use std::fs::File;
+use std::process::{Command, Stdio};
 
 const BLINDLOG: &str = env!("CARGO_BIN_EXE_blindlog");
 
@@ -20,4 +21,18 @@ fn bash_completes_a_flag() {
                     _blindlog blindlog --endp import; echo "${COMPREPLY[@]}""#;
     let output = Command::new("bash").args(["-c", script, BLINDLOG]).output().unwrap();
     assert_eq!(output.stdout, b"--endpoints\n");
+}
+
+/// TX3
+#[test]
+fn output_that_a_full_disk_refuses_is_a_failure_and_a_reader_that_has_gone_is_none() {
+    let run = |stdout: Stdio| {
+        Command::new(BLINDLOG).args(["completions", "bash"]).stdout(stdout).output().unwrap()
+    };
+    let full = run(File::options().write(true).open("/dev/full").unwrap().into());
+    let said = String::from_utf8(full.stderr).unwrap();
+    assert!(!full.status.success() && said.contains("No space left"), "{said}");
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    assert!(run(writer.into()).status.success());
 }

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -48,27 +50,49 @@ func TestABackupFollowsItsKeepersToNewMachines(t *testing.T) {
 	})
 }
 
-// Keepers take a new address only when they are restarted.
+// TX2. Keepers take a new address only when they are restarted.
 func TestABackupStaysWithKeepersThatHaveNotTakenTheirNewAddresses(t *testing.T) {
 	t.Parallel()
-	d := deploy(t, deploymentOptions{})
-	d.check(d.ledger(1).writeAll(d.client(d.admin), cluster.Patience))
-	place := []string{"backup", "--to", filepath.Join(d.root, "vault"), "--key-file", filepath.Join(d.root, "key")}
-	follower := exec.Command(cluster.Binary(), append(place, "--config", d.config(), "--follow")...)
-	follower.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	d.check(follower.Start())
-	defer func() { _ = errors.Join(follower.Process.Kill(), follower.Wait()) }()
-	awaitReach := func(moment time.Time) {
-		if !d.within(cluster.Patience, func() bool { status, _ := d.try("status"); return backupReaches(status, moment) }) {
-			t.Fatalf("the backup does not reach %v", moment)
-		}
-	}
-	awaitReach(time.Now())
+	d := deployWithAFollower(t)
 	d.edit(strings.NewReplacer(fmt.Sprintf(`:%d"`, d.port), fmt.Sprintf(`:%d"`, d.port+3)).Replace)
 	if said := d.must("apply", "--yes"); !strings.Contains(said, "client: keeper-1, keeper-2, keeper-3") {
 		t.Fatal(said)
 	}
-	awaitReach(time.Now().Add(5 * time.Second))
+	d.awaitBackupOf(time.Now().Add(5 * time.Second))
+}
+
+// TX4
+func TestABackupFollowsItsKeepersToANewAuthority(t *testing.T) {
+	t.Parallel()
+	d := deployWithAFollower(t)
+	d.must("cert", "new-authority")
+	d.must("cert", "issue", "--all")
+	all := slices.Collect(maps.Keys(d.machines))
+	d.kill(all...)
+	for _, name := range all {
+		d.copy(filepath.Join(d.admin, "bundles", name, "pki"), d.folder(name, "pki"))
+	}
+	d.start(all...)
+	d.awaitBackupOf(time.Now())
+}
+
+func deployWithAFollower(t *testing.T) *deployment {
+	d := deploy(t, deploymentOptions{})
+	d.check(d.ledger(1).writeAll(d.client(d.admin), cluster.Patience))
+	follower := exec.Command(cluster.Binary(), "backup", "--follow", "--config", d.config(),
+		"--to", filepath.Join(d.root, "vault"), "--key-file", filepath.Join(d.root, "key"))
+	follower.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	d.check(follower.Start())
+	t.Cleanup(func() { _ = errors.Join(follower.Process.Kill(), follower.Wait()) })
+	d.awaitBackupOf(time.Now())
+	return d
+}
+
+func (d *deployment) awaitBackupOf(moment time.Time) {
+	d.Helper()
+	if !d.within(cluster.Patience, func() bool { status, _ := d.try("status"); return backupReaches(status, moment) }) {
+		d.Fatalf("the backup does not reach %v", moment)
+	}
 }
 
 func followWithABackup(t *trial.Trial, output io.Writer, arguments ...string) (stop func()) {

@@ -10,7 +10,7 @@ use futures_util::future::try_join_all;
 use keeper_server::admin;
 use tokio::sync::watch;
 use tokio::time::sleep;
-use transfer::{KeyValue, Source};
+use transfer::{KeyValue, Source, Tls};
 
 use crate::pack::{Contents, Pack, Row};
 use crate::selection::fingerprint;
@@ -47,18 +47,28 @@ impl LatestConfiguration {
         newer.and_then(Result::ok).unwrap_or_else(|| self.file.clone())
     }
 
-    /// Returns once some shard has other addresses than in `earlier`, and every shard answers at its new
-    /// ones. A keeper takes a new address only when it is restarted.
-    pub async fn await_move_from(&self, earlier: &Cluster) {
+    /// Says what has changed since connections were made to `earlier` with these `certificates`, once
+    /// every shard answers new ones. A keeper takes a new address only when it is restarted.
+    pub async fn await_change(
+        &self,
+        earlier: &Cluster,
+        certificates: Vec<Vec<u8>>,
+    ) -> &'static str {
         let mut latest = self.clone();
         loop {
             sleep(MOVE_INTERVAL).await;
             latest.reread().await;
-            if latest.have_keepers_moved_from(earlier)
-                && let Ok(shards) = Source::of_each_shard(&latest.cluster())
+            let change = if latest.have_keepers_moved_from(earlier) {
+                "a keeper has moved"
+            } else if Tls::of(earlier).certificates() != certificates {
+                "the certificates have changed"
+            } else {
+                continue;
+            };
+            if let Ok(shards) = Source::of_each_shard(&latest.cluster())
                 && try_join_all(shards.iter().map(|it| it.list_erasures(u64::MAX))).await.is_ok()
             {
-                return;
+                return change;
             }
         }
     }

@@ -18,7 +18,7 @@ use records::Uptime;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use tokio_util::sync::CancellationToken;
-use transfer::{Erasures, OtherHistory, Source, flush_trail};
+use transfer::{Erasures, OtherHistory, Source, Tls, flush_trail};
 
 use crate::chain::End;
 use crate::clock::{Clock, DATE_ERROR_MAX, READINGS};
@@ -77,6 +77,8 @@ struct Writer {
     config: LatestConfiguration,
     /// By shard.
     sources: Vec<Source>,
+    /// With which those connect.
+    certificates: Vec<Vec<u8>>,
     lineages: Arc<[Lineage]>,
     id: Id,
     clock: Arc<Clock>,
@@ -152,6 +154,7 @@ pub async fn back_up(
         cluster: cluster.id.0,
         config: LatestConfiguration::new(cluster),
         sources: Vec::new(),
+        certificates: Vec::new(),
         lineages: Arc::default(),
         id: rand::random(),
         clock: Arc::default(),
@@ -207,6 +210,7 @@ impl Writer {
         self.config.reread().await;
         _ = self.config.fetch().await;
         let cluster = self.config.cluster();
+        self.certificates = Tls::of(&cluster).certificates();
         self.sources = Source::of_each_shard(&cluster)?;
         self.begin().await?;
         flush_trail(&cluster, self.options.say).await;
@@ -419,7 +423,7 @@ impl Writer {
             flush_trail(&config.cluster(), say).await
         };
         let flushed = stop.cancelled().then(flush).shared();
-        let mut moved = pin!(config.await_move_from(cluster));
+        let mut changed = pin!(config.await_change(cluster, self.certificates.clone()));
         let mut stopping = pin!(flushed.clone().fuse());
         let mut stopped = pin!(flushed.then(|()| sleep(CATCH_UP_TIME)));
         let mut goal = (!self.options.follows).then_some(self.began);
@@ -452,7 +456,7 @@ impl Writer {
                         self.report();
                     }
                 }
-                () = &mut moved, if follows && !stop.is_cancelled() => bail!("a keeper has moved"),
+                change = &mut changed, if follows && !stop.is_cancelled() => bail!(change),
                 checked = &mut check => match checked? {
                     (Some(loss), _) => return Ok(Turn::Damaged(loss)),
                     (None, took) => {

@@ -56,6 +56,12 @@ impl Tls {
         Self { authority: certificate(pki::AUTHORITY), identity }
     }
 
+    /// The certificates as they are now, to tell when they change. One that cannot be read is empty.
+    pub fn certificates(&self) -> Vec<Vec<u8>> {
+        let paths = [&self.authority].into_iter().chain(self.identity.iter().map(|it| &it.0));
+        paths.map(|it| std::fs::read(it).unwrap_or_default()).collect()
+    }
+
     fn load(&self) -> Result<ClientTlsConfig> {
         let read = |path: &Path| {
             std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))

@@ -1,4 +1,4 @@
-# `restore --prefix` undid a delete that was made meanwhile (TI6, TL6)
+# `restore --prefix` undid a delete that was made meanwhile (TI6, TL6, TR5)
 
 **Who found it.** An independent check of the operator's tools.
 
@@ -22,6 +22,17 @@ and names the revision that it has heard of. If a Compact overtakes that, it cat
 **Tests.** `a_delete_that_was_compacted_fails_a_restores_comparison`, `TestACompactNeitherHidesADeleteFromARestoreNorStopsIt`.
 
 **Cost.** A watch in each shard, and 16 bytes for each key that is deleted under the prefix meanwhile.
-An independent check found that a client which compacts at the newest revision ten times a second overtakes every try of a large transaction, so the restore stops unfinished (TR5). Three a second do not.
-That is left: the shard then cannot vouch for the key, and going on would be TL6 again.
-`TestFrequentCompactsStopNoRestoreOfAPrefix` shows it, and is expected to fail.
+
+## With frequent Compacts (TR5)
+
+An independent check found that a client which compacts at the newest revision ten times a second overtook every try of a large transaction, so the restore stopped unfinished.
+A transaction that keeps being overtaken is now halved, and the size doubles again after each success. Each part has the same comparisons. Test: `TestFrequentCompactsStopNoRestoreOfAPrefix`.
+
+## What is still open
+
+A shard's edits that fit in one transaction are promised to be atomic, so they are not split, and thousands of them can still be overtaken each time. `TestFrequentCompactsStopNoAtomicRestoreOfAPrefix` is expected to fail.
+
+| rejected | why |
+|---|---|
+| Write first, and ask the watch afterwards | The deleted record would be back for a moment, or for good if the restore were killed. |
+| Store the newest revision whose delete was swept | It changes the format, and helps only a shard without deletes. |

@@ -11,10 +11,16 @@ import (
 	"blindlog/verify/cluster"
 )
 
-// TR5. The first restore is the control: it runs beside the same puts, and no Compact.
-func TestFrequentCompactsStopNoRestoreOfAPrefix(t *testing.T) {
+// TR5
+func TestFrequentCompactsStopNoRestoreOfAPrefix(t *testing.T) { restoreBesideCompacts(t, 150) }
+
+// Open bug TR5. These records fit in one transaction, so it is not split.
+func TestFrequentCompactsStopNoAtomicRestoreOfAPrefix(t *testing.T) { restoreBesideCompacts(t, 100) }
+
+// The first restore is the control: it runs beside the same puts, and no Compact.
+func restoreBesideCompacts(t *testing.T, patients int) {
 	s, v := startSite(t, cluster.Options{AsInit: true}), newVault(t)
-	for patient := range 150 {
+	for patient := range patients {
 		var puts []clientv3.Op
 		for note := range 100 {
 			puts = append(puts, put(fmt.Sprintf("patient/%d/%d", patient, note), 500))
@@ -37,6 +43,9 @@ func TestFrequentCompactsStopNoRestoreOfAPrefix(t *testing.T) {
 		stop()
 		if !restore.ProcessState.Success() {
 			t.Fatalf("with compacts=%t the restore stopped: %s", compacts, restore.says(""))
+		}
+		if found := len(s.records("patient/")); found != 100*patients {
+			t.Fatalf("%d records are back", found)
 		}
 	}
 }

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use config::{Cluster, TxnLimits};
 use etcd_proto::compare::{CompareTarget, TargetUnion};
@@ -32,6 +32,8 @@ const LEASE_TTL_UNKNOWN: i64 = 9_000_000_000;
 const TRANSACTIONS_AT_ONCE: usize = 8;
 /// How often a Compact or an erasure may overtake one transaction.
 const TRIES_MAX: usize = 100;
+/// The first may name a revision that was heard of a while ago.
+const TRIES_AT_FULL_SIZE: usize = 2;
 const CONFLICT: &str = "a client has written under the prefix meanwhile. Its write was kept, and \
                         the restore is unfinished; run it again";
 
@@ -143,57 +145,79 @@ impl Reversal {
         groups.try_for_each_concurrent(TRANSACTIONS_AT_ONCE, |edits| self.commit(edits)).await
     }
 
-    /// As few as the shards and the limits on a transaction allow.
+    /// As few as the shards and the limits on a transaction allow. Each comes with whether it has all
+    /// of its shard's edits, and so must be atomic.
     fn in_groups(
         &self,
         mut edits: impl Stream<Item = Result<Edit>> + Unpin,
-    ) -> impl Stream<Item = Result<Vec<Edit>>> {
+    ) -> impl Stream<Item = Result<(Vec<Edit>, bool)>> {
         async_stream::try_stream! {
-            let mut groups = BTreeMap::<_, (Vec<Edit>, usize)>::new();
+            let mut groups = BTreeMap::<_, (Vec<Edit>, usize, bool)>::new();
             while let Some(edit) = edits.try_next().await? {
-                let (group, bytes) = groups.entry(self.shard_map.shard_of(&edit.key)).or_default();
+                let (group, bytes, has_others) = groups.entry(self.shard_map.shard_of(&edit.key)).or_default();
                 *bytes += edit.bytes();
                 if group.len() == self.limits.operations || *bytes > self.limits.bytes && !group.is_empty() {
-                    *bytes = edit.bytes();
-                    yield std::mem::take(group);
+                    (*bytes, *has_others) = (edit.bytes(), true);
+                    yield (std::mem::take(group), false);
                 }
                 group.push(edit);
             }
-            for (group, _) in groups.into_values() {
-                yield group;
+            for (group, _, has_others) in groups.into_values() {
+                yield (group, !has_others);
             }
         }
     }
 
-    async fn commit(&self, edits: Vec<Edit>) -> Result<()> {
-        self.cluster.grant(edits.iter().filter_map(|it| it.lease).collect()).await?;
+    /// A large transaction takes longer to reach the leader than frequent Compacts leave it. So those
+    /// that keep being overtaken get smaller, unless the edits must be atomic.
+    async fn commit(&self, (edits, is_atomic): (Vec<Edit>, bool)) -> Result<()> {
+        let (mut rest, mut size, mut misses) = (&edits[..], edits.len(), 0);
+        while !rest.is_empty() {
+            size = size.min(rest.len());
+            if misses == 0 {
+                self.cluster.grant(rest[..size].iter().filter_map(|it| it.lease).collect()).await?;
+            }
+            if self.try_commit(&rest[..size]).await? {
+                (rest, size, misses) = (&rest[size..], 2 * size, 0);
+                continue;
+            }
+            misses += 1;
+            ensure!(
+                misses < TRIES_MAX,
+                "the cluster drops its history too soon to show whether a client has written under the \
+                 prefix. The restore is unfinished; pause any client that compacts, or raise \
+                 history_bytes, and run it again"
+            );
+            if !is_atomic && misses >= TRIES_AT_FULL_SIZE {
+                size = size.div_ceil(2);
+            }
+        }
+        Ok(())
+    }
+
+    /// False if a Compact or an erasure beside the prefix has overtaken it.
+    async fn try_commit(&self, edits: &[Edit]) -> Result<bool> {
         let shard = self.shard_map.shard_of(&edits[0].key);
         let deletions = &self.deletions[usize::from(shard.0)];
         let begun = async || self.destination.lock().await.erasures.begun_in(shard.0.into());
-        for _ in 0..TRIES_MAX {
-            let absent = edits.iter().filter(|it| it.present_revision == 0).map(|it| &it.key);
-            let (revision, erasures) = (deletions.spare(absent), begun().await);
-            if let Some(revision) = revision {
-                let mut compare = Vec::from_iter(edits.iter().map(|it| it.comparison(revision)));
-                compare[0].erasures_below = erasures + 1;
-                let success = edits.iter().map(Edit::operation).collect();
-                let txn = TxnRequest { compare, success, failure: Vec::new() };
-                if self.cluster.transact(shard, txn).await? {
-                    return Ok(());
-                }
+        let absent = edits.iter().filter(|it| it.present_revision == 0).map(|it| &it.key);
+        let (revision, erasures) = (deletions.spare(absent), begun().await);
+        if let Some(revision) = revision {
+            let mut compare = Vec::from_iter(edits.iter().map(|it| it.comparison(revision)));
+            compare[0].erasures_below = erasures + 1;
+            let success = edits.iter().map(Edit::operation).collect();
+            let txn = TxnRequest { compare, success, failure: Vec::new() };
+            if self.cluster.transact(shard, txn).await? {
+                return Ok(true);
             }
-            self.check_erasures().await?;
-            let revision = revision.context(CONFLICT)?;
-            ensure!(
-                begun().await != erasures || deletions.catch_up_if_compacted(revision).await?,
-                CONFLICT
-            );
         }
-        bail!(
-            "the cluster drops its history too soon to show whether a client has written under the \
-             prefix. The restore is unfinished; pause any client that compacts, or raise \
-             history_bytes, and run it again"
-        )
+        self.check_erasures().await?;
+        let revision = revision.context(CONFLICT)?;
+        ensure!(
+            begun().await != erasures || deletions.catch_up_if_compacted(revision).await?,
+            CONFLICT
+        );
+        Ok(false)
     }
 
     /// Fails if one has begun that has any key in common with the prefix.

@@ -6,7 +6,7 @@
 | An unfinished large delete stops `restore --prefix` | [Fixed](bugs/a-restore-stopped-by-an-earlier-delete.md), unless full disks have stopped it. |
 | A keeper's slow answers look like a setback | [Fixed](bugs/slow-answers-looked-like-a-setback.md). |
 | `restore` judges the trail's room by an unapplied file | [Fixed](bugs/a-restore-that-trusted-an-unapplied-file.md). |
-| `import` drops the history of a recovered source | True by reading, and left: history from before the leap of `recover` cannot be followed across it. All records are copied and compared, and the command names where the history begins. |
+| `import` drops the history of a recovered source | Reproduced on real processes, and left: history from before the leap of `recover` cannot be followed across it. All records are copied and compared, and the command names where the history begins. |
 | `import` waits on a stalled delete | True by reading, and left: it fails with the cluster closed, so that [no part of the delete shows](bugs/two-answers-in-a-stalled-delete.md). |
 | A `--keep` of under an hour | [Fixed before](bugs/a-short-keep.md). |
 | A shorter `--keep` cannot free a full folder | [Fixed before](bugs/a-full-place-was-never-pruned.md). |
@@ -50,3 +50,4 @@
 |---|---|
 | `sift_queue` reads only the first `FOLDED_ROWS` rows | Reproduced, and [fixed](bugs/no-backup-of-full-disks.md#a-long-queue). |
 | A follower leaves its keepers after a change of their addresses is applied | Reproduced, and [fixed](bugs/a-backup-that-lost-its-keepers.md#an-edit-that-was-applied-tx2). |
+| A restart on a full disk deletes the adopted `calls.unstored` | Reproduced, and [fixed](bugs/a-stop-on-a-full-disk.md). |

@@ -5,8 +5,11 @@ package scenarios
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -93,6 +96,33 @@ func TestABackupOfFullDisksHasTheLatestReads(t *testing.T) {
 		said, err := restored.Command("audit", "--prefix=read/")
 		t.Require(err == nil && strings.Contains(said, "read/early"), "the restored trail is %s (%v)", said, err)
 		t.Require(strings.Contains(said, "read/late"), "the backup lacks the read on full disks")
+	})
+}
+
+// TX1
+func TestAKeeperThatIsStoppedOnAFullDiskKeepsItsReads(t *testing.T) {
+	t.Parallel()
+	disks := mountSmallDisks(t, 3)
+	run(t, trial.Options{Sharing: "shamir", Tuning: littleSpace, Load: load.Light}, func(t *trial.Trial) {
+		moveTo(t, disks, t.Keepers())
+		t.Load.Stop()
+		commandSays(t, "", "audit", "--client=nobody")
+		victim, giveBack := t.Keepers().Except(t.Leader())[0], sync.OnceFunc(hog(t, t.Keepers(), 0))
+		defer giveBack()
+		awaitNoSpace(t)
+		// More than the rest of a file's last block takes.
+		for reader := range 50 {
+			t.Insist(func(ctx context.Context) error {
+				_, err := t.ClientOf(victim).Get(ctx, fmt.Sprintf("read/%0200d/end", reader))
+				return err
+			})
+		}
+		t.Must(victim.Stop(syscall.SIGTERM))
+		giveBack()
+		t.Must(errors.Join(cluster.Nodes{victim}.Start(), t.AwaitHealthy()))
+		t.Put(victim, ballastPrefix, "")
+		commandSays(t, "0049/end", "audit", "--prefix=read/")
+		t.Abandon()
 	})
 }
 

@@ -324,6 +324,10 @@ impl Host {
         &self.0.keyring
     }
 
+    pub fn account(&self) -> &store::Account {
+        &self.0.account
+    }
+
     pub fn book_of(&self, cert: &net::CertIdentity) -> Arc<trail::Book> {
         self.recorder()
             .book(trail::Who { client: cert.bearer.name().to_owned(), key_id: cert.key.0 })

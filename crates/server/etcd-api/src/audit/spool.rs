@@ -6,6 +6,7 @@
 //! data/NAME/calls.unbroken    only between runs, after one that lost none: since when none has
 //! ```
 
+use std::cell::RefCell;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::MetadataExt;
@@ -16,6 +17,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use keeper_server::Host;
 use segments::{Cipher, Keyring};
+use store::Account;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use trail::{Note, Notes, Unstored, Who};
@@ -47,6 +49,7 @@ pub struct Spool {
 pub struct Writer {
     folder: PathBuf,
     keyring: Keyring,
+    account: Account,
     bytes_max: usize,
     pub unstored: Unstored,
     file: Option<Appender>,
@@ -99,7 +102,7 @@ impl Spool {
 
 impl Writer {
     /// With what the last run has left. A file that cannot be read counts as lost.
-    pub fn open(folder: PathBuf, keyring: Keyring, reserve_bytes: u64) -> Self {
+    pub fn open(folder: PathBuf, keyring: Keyring, account: Account, reserve_bytes: u64) -> Self {
         let mark = folder.join(UNBROKEN);
         let since = fs::read_to_string(&mark).ok().and_then(|it| it.parse().ok());
         let mut since =
@@ -117,6 +120,7 @@ impl Writer {
         Self {
             folder,
             keyring,
+            account,
             bytes_max: (reserve_bytes as usize / RESERVE_DIVISOR)
                 .clamp(SLACK_BYTES, EVENT_BYTES_MAX),
             unstored,
@@ -153,14 +157,34 @@ impl Writer {
             WARNING.call_once(|| {
                 tracing::warn!("a crash would drop the latest calls from the audit trail: {error}")
             });
-            // It would not say which of its events have been sent since.
-            (self.file, self.has_failed) = (None, true);
-            [UNSTORED, UNFINISHED].iter().for_each(|it| _ = fs::remove_file(self.folder.join(it)));
+            self.give_up_file();
+        }
+        if end.is_some() && self.has_failed {
+            self.write_into_ballast();
         }
         if end.is_some_and(|is_all_stored| is_all_stored || self.sync()) {
-            _ = fs::write(self.folder.join(UNBROKEN), self.unbroken_since.to_string());
+            let mark = || fs::write(self.folder.join(UNBROKEN), self.unbroken_since.to_string());
+            _ = self.account.ballast().spend_on(mark);
         }
         end.is_none()
+    }
+
+    /// What it has so far stays. A search drops those of its events that are stored twice.
+    fn give_up_file(&mut self) {
+        (self.file, self.has_failed) = (None, true);
+        _ = fs::remove_file(self.folder.join(UNFINISHED));
+    }
+
+    /// For a stop on a full disk. The next run needs the other half of the ballast to serve reads.
+    fn write_into_ballast(&mut self) {
+        let (account, bytes) = (self.account.clone(), self.unstored.bytes as u64);
+        let (ballast, writer) = (account.ballast(), RefCell::new(self));
+        if bytes <= ballast.bytes() / 2 {
+            ballast.make_room(bytes, 0);
+            if ballast.spend_on(|| writer.borrow_mut().write_anew()).is_err() {
+                writer.borrow_mut().give_up_file();
+            }
+        }
     }
 
     fn write_anew(&mut self) -> io::Result<()> {
@@ -225,7 +249,8 @@ mod tests {
 
     impl Run {
         fn begin(folder: &tempfile::TempDir) -> Self {
-            let writer = Writer::open(folder.path().into(), Keyring::default(), 0);
+            let writer =
+                Writer::open(folder.path().into(), Keyring::default(), Account::default(), 0);
             let recorder = Recorder::default();
             recorder.notes().begin(&writer.unstored, usize::MAX);
             Self(recorder, writer)
@@ -278,6 +303,16 @@ mod tests {
         assert!(
             Run::begin(&folder).1.unbroken_since == 7 && Run::begin(&copy).1.unbroken_since > 7
         );
+    }
+
+    /// A folder in the new file's place has the disk refuse it.
+    #[test]
+    fn the_last_runs_calls_stay_while_the_disk_refuses_a_new_file() {
+        let folder = tempfile::tempdir().unwrap();
+        Run::begin(&folder).call("Range");
+        fs::create_dir(folder.path().join(UNFINISHED)).unwrap();
+        Run::begin(&folder).call("Range");
+        assert_eq!(Run::begin(&folder).calls(), 1);
     }
 
     #[test]

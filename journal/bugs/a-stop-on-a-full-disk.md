@@ -1,0 +1,13 @@
+# SIGTERM on full disks dropped reads from the audit trail (TX1)
+
+**Who found it.** An independent check of the operator's tools.
+
+**How it showed.** Something else had filled the disks. A keeper served reads, was stopped, and came back with room. The trail lacked all reads since the disks had filled.
+
+**Cause.** The keeper gave up [its file of unstored calls](reads-that-a-crash-dropped.md) once the disk refused it, also at its stop. A start on a full disk even deleted the file that the last run had left.
+
+**Fix.** A stop writes the file into room from the ballast. A file that cannot be brought up to date stays, since a search now drops what is stored twice from it.
+
+**Tests.** `TestAKeeperThatIsStoppedOnAFullDiskKeepsItsReads`, `the_last_runs_calls_stay_while_the_disk_refuses_a_new_file`.
+
+**Cost.** The next run has up to half less ballast with which to serve reads on that disk. Calls that need more, which is over 2 MiB or some 35,000, are still dropped, marked and alerted, as in K109c.

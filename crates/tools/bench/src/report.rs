@@ -76,7 +76,7 @@ pub struct Percentiles {
 #[derive(Default, Serialize)]
 pub struct Watches {
     pub events: u64,
-    /// Watches that the store ended or cancelled. They are not resumed.
+    /// Watches that the store ended or cancelled, or that fell silent with their endpoint. They are not resumed.
     pub broken: u64,
 }
 

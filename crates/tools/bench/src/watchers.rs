@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use tokio::sync::watch::Receiver;
 use tokio::task::JoinSet;
 
 use crate::Args;
@@ -25,7 +26,11 @@ struct Watcher {
     /// Writes of unknown outcome, which may have events.
     in_doubt: HashSet<OperationId>,
     events: u64,
+    /// Of its last event.
+    reached: Revision,
     failure: Option<Failure>,
+    /// Whether its endpoint has been taken for dead. The watch may then stay silent for ever.
+    was_cut_off: bool,
 }
 
 impl Watchers {
@@ -38,8 +43,9 @@ impl Watchers {
         }
         let mut watchers = BTreeMap::new();
         for (patient, watch) in starting.join_all().await {
-            let watcher = Arc::default();
-            tokio::spawn(listen(watch.context("cannot create a watch")?, Arc::clone(&watcher)));
+            let (watch, watcher) = (watch.context("cannot create a watch")?, Arc::default());
+            tokio::spawn(note_death(watch.deaths.clone(), Arc::clone(&watcher)));
+            tokio::spawn(listen(watch, Arc::clone(&watcher)));
             watchers.insert(patient, watcher);
         }
         Ok(Self(watchers))
@@ -67,13 +73,15 @@ impl Watchers {
             }
             let watcher = watcher.lock().unwrap();
             watches.events += watcher.events;
-            watches.broken += u64::from(watcher.failure.is_some());
+            let is_stalled = watcher.was_cut_off && watcher.is_owed_events();
+            watches.broken += u64::from(watcher.failure.is_some() || is_stalled);
             if let Some(Failure::Garbled(why)) = &watcher.failure {
                 checker.record(Wrong::Garbled(why.clone()));
             }
             for (&(record, revision, writer), &owed) in &watcher.owed {
                 let key = Key { patient, record };
-                if owed > 0 && watcher.failure.is_none() {
+                let may_come = is_stalled && revision > watcher.reached;
+                if owed > 0 && watcher.failure.is_none() && !may_come {
                     checker.record(Wrong::EventMissing(key, revision));
                 } else if owed < -i32::from(watcher.in_doubt.contains(&writer)) {
                     checker.record(Wrong::EventInvented(key, revision));
@@ -98,6 +106,12 @@ impl Watcher {
     }
 }
 
+async fn note_death(mut deaths: Receiver<()>, watcher: Arc<Mutex<Watcher>>) {
+    if deaths.changed().await.is_ok() {
+        watcher.lock().unwrap().was_cut_off = true;
+    }
+}
+
 async fn listen(mut watch: Watch, watcher: Arc<Mutex<Watcher>>) {
     loop {
         let puts = watch.next().await;
@@ -106,6 +120,7 @@ async fn listen(mut watch: Watch, watcher: Arc<Mutex<Watcher>>) {
             Ok(puts) => {
                 for (key, version) in puts {
                     watcher.events += 1;
+                    watcher.reached = version.written_at;
                     watcher.owe(key, version.written_at, version.writer, -1);
                 }
             }

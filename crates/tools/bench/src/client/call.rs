@@ -9,6 +9,7 @@ use h2::{RecvStream, SendStream};
 use http::Uri;
 use http::uri::PathAndQuery;
 use prost::Message;
+use tokio::sync::watch;
 use tonic::{Code, Status};
 use uuid::Uuid;
 
@@ -30,6 +31,8 @@ const REFUSALS: [&str; 4] = [
 pub struct Connection {
     pub origin: Uri,
     pub sender: SendRequest<Bytes>,
+    /// Changes whenever the pool takes its endpoint for dead.
+    pub deaths: watch::Receiver<()>,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -9,6 +9,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio_rustls::TlsConnector;
 
@@ -20,6 +21,7 @@ const WINDOW_BYTES: u32 = 16 << 20;
 
 pub struct Endpoint {
     pub address: String,
+    pub deaths: watch::Sender<()>,
     origin: Uri,
     tls: Option<(TlsConnector, ServerName<'static>)>,
 }
@@ -49,7 +51,7 @@ impl Endpoint {
         let (host, _) = origin.host().zip(origin.port()).with_context(malformed)?;
         let name = ServerName::try_from(host.trim_matches(['[', ']'])).with_context(malformed)?;
         let tls = tls.map(|connector| (connector, name.to_owned()));
-        Ok(Self { address, origin, tls })
+        Ok(Self { address, deaths: watch::Sender::new(()), origin, tls })
     }
 
     /// The task ends when the connection breaks, or once it is dropped and its calls are over.
@@ -73,7 +75,10 @@ impl Endpoint {
             .await?;
         // If the connection fails, each call on it is told why.
         let task = tokio::spawn(async { drop(driver.await) });
-        Ok((Connection { origin: self.origin.clone(), sender }, task))
+        Ok((
+            Connection { origin: self.origin.clone(), sender, deaths: self.deaths.subscribe() },
+            task,
+        ))
     }
 }
 

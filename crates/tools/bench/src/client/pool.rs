@@ -132,6 +132,9 @@ impl Endpoints {
     }
 
     fn mark(&self, index: usize, is_alive: bool) {
+        if !is_alive {
+            self.all[index].deaths.send_replace(());
+        }
         self.alive.send_if_modified(|all| std::mem::replace(&mut all[index], is_alive) != is_alive);
     }
 }

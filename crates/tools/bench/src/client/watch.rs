@@ -12,6 +12,8 @@ use crate::record::Key;
 const WATCH: &str = "/etcdserverpb.Watch/Watch";
 
 pub struct Watch {
+    /// See [`Connection::deaths`].
+    pub deaths: tokio::sync::watch::Receiver<()>,
     responses: Responses,
     prefix: String,
     patient: u64,
@@ -29,7 +31,8 @@ impl Watch {
         let create = WatchCreateRequest { key, range_end, filters, ..Default::default() };
         let request = WatchRequest { request_union: Some(RequestUnion::CreateRequest(create)) };
         let responses = connection.stream(WATCH, request).await?;
-        let mut watch = Self { responses, prefix: prefix.into(), patient, reached: 0 };
+        let deaths = connection.deaths.clone();
+        let mut watch = Self { deaths, responses, prefix: prefix.into(), patient, reached: 0 };
         watch.next().await?;
         Ok(watch)
     }

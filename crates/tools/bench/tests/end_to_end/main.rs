@@ -175,6 +175,24 @@ fn a_stall_past_the_memory_limit_fails_requests_instead_of_queueing_them() {
     assert_eq!(run.writes.p90_ms, f64::INFINITY);
 }
 
+/// TV2.
+#[test]
+fn the_watches_of_a_frozen_endpoint_count_as_broken() {
+    let first = Store::default();
+    let second = Store { state: first.state.clone(), gate: Default::default() };
+    let servers = [Server::start(&first), Server::start(&second)];
+    let addresses = servers.each_ref().map(|it| it.address);
+    let options = "--mix=overwrite --rate=500 --duration=4s --watchers=4 --timeout=3s";
+    let report = thread::scope(|scope| {
+        let run = scope.spawn(|| measure(&addresses, options));
+        wait_for_puts(&first, 100);
+        let _frozen = second.gate.blocking_write();
+        run.join().unwrap()
+    });
+    assert_eq!(report.first_wrong_answers, [""; 0]);
+    assert!(report.run.unwrap().watches.broken > 0, "the freeze went unnoticed");
+}
+
 /// Each endpoint in turn is the only one left, so progress needs connections to leave and return.
 #[test]
 fn connections_leave_a_dead_or_frozen_endpoint_and_come_back() {

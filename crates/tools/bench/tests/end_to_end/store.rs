@@ -9,6 +9,7 @@ use etcd_proto::compare::TargetUnion;
 use etcd_proto::kv_server::Kv;
 use etcd_proto::watch_server::Watch;
 use etcd_proto::*;
+use futures_util::FutureExt;
 use futures_util::StreamExt;
 use futures_util::stream::{BoxStream, poll_fn};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
@@ -38,7 +39,7 @@ pub enum Bug {
 #[derive(Clone, Default)]
 pub struct Store {
     pub state: Arc<Mutex<State>>,
-    /// Requests wait while a test holds this for writing.
+    /// Requests and events wait while a test holds this for writing.
     pub gate: Arc<tokio::sync::RwLock<()>>,
 }
 
@@ -195,6 +196,8 @@ impl Watch for Store {
         let (watcher, mut responses) = unbounded_channel();
         watcher.send(WatchResponse { created: true, ..Default::default() }).unwrap();
         self.enter().await.watches.push((create.key..create.range_end, watcher));
-        Ok(poll_fn(move |context| responses.poll_recv(context)).map(Ok).boxed().into())
+        let gate = self.gate.clone();
+        let pass = move |response| gate.clone().read_owned().map(|_| Ok(response));
+        Ok(poll_fn(move |context| responses.poll_recv(context)).then(pass).boxed().into())
     }
 }

@@ -10,4 +10,10 @@
 
 **Test.** `TestTheWatchesOfARevokedProxyAreCancelled`.
 
-**Cost.** That certificate still sees the header of those denials: the cluster's id and its term.
+## A proxy that was away (TW6)
+
+A check of that fix paused the proxy while it was revoked and the keepers restarted. Its watches ended in silence again. Keepers know a proxy only in memory and for a minute, and the probe that would remind them was in a denied call too.
+
+A denied call is now also let in if it begins with the probe. One that begins with a watch of the proxy's kind waits for that, for up to 2 s on a new connection. `TestTheWatchesOfAProxyThatWasAwayAtItsRevocationAreCancelled` shows it.
+
+**Cost.** Any certificate that is not admitted can send the probe, and so keep a Watch call open until its connection is ended. It gets only denials, and their header is now empty, so it learns neither the cluster's id nor its term.

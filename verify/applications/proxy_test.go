@@ -133,7 +133,14 @@ func TestAKeeperWithoutASeatKnowsTheProxy(t *testing.T) {
 }
 
 // TP9: the proxy tells nobody that a whole call was denied.
-func TestTheWatchesOfARevokedProxyAreCancelled(t *testing.T) {
+func TestTheWatchesOfARevokedProxyAreCancelled(t *testing.T) { revokeTheProxy(t, true) }
+
+// TW6: the keepers have forgotten it, and its probe is denied too.
+func TestTheWatchesOfAProxyThatWasAwayAtItsRevocationAreCancelled(t *testing.T) {
+	revokeTheProxy(t, false)
+}
+
+func revokeTheProxy(t *testing.T, isKnown bool) {
 	t.Parallel()
 	c := cluster.ForTest(t, cluster.Options{})
 	text, err := os.ReadFile(c.Config())
@@ -153,8 +160,16 @@ func TestTheWatchesOfARevokedProxyAreCancelled(t *testing.T) {
 	}
 	command("apply", "--yes")
 	command("cert", "issue", "proxy")
-	probeAsTheProxy(t, dial())
+	if isKnown {
+		probeAsTheProxy(t, dial())
+	}
 	command("cert", "revoke", "proxy", "--yes")
+	if !isKnown {
+		told := <-dial().Watch(bounded(t), "__lostleader", clientv3.WithRev(math.MaxInt64-2))
+		if !strings.Contains(fmt.Sprint(told.Err()), "permission denied") || told.Header.GetClusterId()+told.Header.GetRaftTerm() != 0 {
+			t.Errorf("the probe got %v, with the header %v", told.Err(), told.Header.String())
+		}
+	}
 	expectCancellationForTheProxy(t, dial(), "k")
 }
 

@@ -186,17 +186,17 @@ pub async fn serve(
         api.gate.check(caller, Need::Admission).await
     };
     let checked = stream.gather_during(admit).await;
+    let mut requests = Requests::new(stream);
     match connection.audit_denial("Watch", &user, checked) {
         Ok(_) => {}
         Err(status) if status.code() == Code::PermissionDenied => {
             // The proxy would tell nobody. Each of its watches is denied by itself.
-            if !(library.may_be_proxy() && api.proxies.has(caller.proof.cert.key.0)) {
+            if !(library.may_be_proxy() && connection.is_call_of_proxy(&mut requests).await) {
                 return grpc::fail(to, status);
             }
         }
         Err(_) => return grpc::fail(to, unavailable(requires_leader)),
     }
-    let mut requests = Requests::new(stream);
     // Once the response has begun, its HTTP status is 200.
     if !reads_status {
         tokio::select! {
@@ -290,7 +290,13 @@ async fn deliver(
             match letter.contents {
                 Contents::WithoutEvents(response) => {
                     let response = grpc::holding(response, call_room.clone());
-                    to.send(&connection.api.header(letter.shard), response, &may_stall).await
+                    // Any revoked certificate can pass for a proxy's, and must learn nothing by that.
+                    let header =
+                        match connection.api.gate.denies(&connection.caller, Need::Admission) {
+                            true => Default::default(),
+                            false => connection.api.header(letter.shard),
+                        };
+                    to.send(&header, response, &may_stall).await
                 }
                 Contents::Page(parcel) => {
                     parcel.send(connection, to, &call_room, &may_stall, &progress).await
@@ -720,7 +726,12 @@ fn unavailable(requires_leader: bool) -> Status {
 }
 
 fn is_create(request: Bytes) -> bool {
-    matches!(WatchRequest::decode(request).map(|it| it.request_union), Ok(Some(CreateRequest(_))))
+    creates(request, |_| true)
+}
+
+fn creates(request: Bytes, is_such: fn(&WatchCreateRequest) -> bool) -> bool {
+    let request = WatchRequest::decode(request).map(|it| it.request_union);
+    matches!(request, Ok(Some(CreateRequest(watch))) if is_such(&watch))
 }
 
 fn refusal(reason: &str) -> WatchResponse {

@@ -14,8 +14,10 @@ use records::leases::HOME;
 use store::ClientId;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::creates;
 use crate::Api;
 use crate::connection::Connection;
+use crate::grpc::Requests;
 use crate::remote::{Question, TELLING_INTERVAL};
 
 /// The proxy goes on from the next revision, which must not overflow.
@@ -70,6 +72,18 @@ impl Api {
 }
 
 impl Connection {
+    /// For a call that is denied. A proxy that was away for long, or while the keepers restarted, is
+    /// known again only by its probe, which is denied too.
+    pub(super) async fn is_call_of_proxy(&self, requests: &mut Requests) -> bool {
+        if self.api.proxies.has(self.caller.proof.cert.key.0) {
+            return true;
+        }
+        _ = timeout(TELLING_INTERVAL, requests.check_first()).await;
+        requests.any_waits(usize::MAX, |it| creates(it, is_its_probe)).await
+            || requests.any_waits(usize::MAX, |it| creates(it, may_have_sent)).await
+                && self.has_key_of_proxy(TELLING_INTERVAL).await
+    }
+
     /// For a rare answer that would go wrong behind a proxy. One that has just started sends its probe
     /// beside its clients' calls, so that may come for so long after this connection's first.
     pub async fn has_key_of_proxy(&self, patience: Duration) -> bool {

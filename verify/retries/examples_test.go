@@ -32,7 +32,8 @@ type awkward struct {
 
 func (a *awkward) serve(_ any, call grpc.ServerStream) error {
 	method, _ := grpc.MethodFromServerStream(call)
-	if err := call.RecvMsg(&emptypb.Empty{}); err != nil {
+	request := &emptypb.Empty{}
+	if err := call.RecvMsg(request); err != nil {
 		return err
 	}
 	header := &pb.ResponseHeader{Revision: 1}
@@ -60,6 +61,9 @@ func (a *awkward) serve(_ any, call grpc.ServerStream) error {
 			return status.Errorf(codes.InvalidArgument, "the caller's id became %q", ids)
 		}
 	case "DeleteRange":
+		if _, isRepeated := a.ids.LoadOrStore(token.Get("blindlog-request-id"), nil); isRepeated {
+			return status.Error(codes.Unknown, "etcdserver: no leader")
+		}
 		return status.Error(codes.Unknown, "etcdserver: request timed out")
 	case "Leader":
 		return status.Error(codes.Unknown, "election: no leader")
@@ -68,7 +72,9 @@ func (a *awkward) serve(_ any, call grpc.ServerStream) error {
 			return status.Error(codes.InvalidArgument, "this waiter would lose its place")
 		}
 	case "LeaseKeepAlive":
-		if number := a.renewals.Add(1); number == 1 || number == 3 {
+		if isOfLease8 := string(request.ProtoReflect().GetUnknown()) == "\x08\x08"; isOfLease8 {
+			time.Sleep(3 * time.Second)
+		} else if number := a.renewals.Add(1); number == 1 || number == 3 {
 			<-call.Context().Done()
 		}
 		return call.SendMsg(&pb.LeaseKeepAliveResponse{Header: header, ID: 7, TTL: 15})
@@ -79,7 +85,7 @@ func (a *awkward) serve(_ any, call grpc.ServerStream) error {
 	return call.SendMsg(&pb.LeaseRevokeResponse{Header: header})
 }
 
-// TB1, TB3, TB6, TB9, TB12, TH2, TH6, TP1 to TP3, TP6, TP8, TP10, TS3, AP12 and US8. Each program in testdata takes the place of an example.
+// TB1, TB3, TB6, TB9, TB12, TH2, TH6, TP1 to TP3, TP6, TP8, TP10, TS3, TW1 to TW5, AP12 and US8. Each program in testdata takes the place of an example.
 func TestEveryExampleCopesWithAnAwkwardKeeper(t *testing.T) {
 	// Only for its certificates, and for a first keeper that is down.
 	c := cluster.ForTest(t, cluster.Options{})

@@ -11,8 +11,12 @@ public class Feed {
       var key = ByteSequence.from(new byte[] {'k'});
       client.getKVClient().put(key, key).get();
       client.getLockClient().lock(key, 7).get();
+      // For lease 7, the first try of each call is never answered. For lease 8, every try is slow.
+      client.getLeaseClient().keepAliveOnce(7).get(60, TimeUnit.SECONDS);
+      client.getLeaseClient().keepAliveOnce(8).get(60, TimeUnit.SECONDS);
       var renewed = new CompletableFuture<LeaseKeepAliveResponse>();
-      client.getLeaseClient().keepAlive(7, Observers.observer(renewed::complete));
+      var observer = Observers.<LeaseKeepAliveResponse>builder().onNext(renewed::complete);
+      client.getLeaseClient().keepAlive(7, observer.onError(renewed::completeExceptionally).build());
       renewed.get(60, TimeUnit.SECONDS);
       var told =
           client.getKVClient().get(key).handle((answer, error) -> "" + error).get()

@@ -11,19 +11,19 @@ import io.grpc.ClientCall;
 import io.grpc.ClientInterceptor;
 import io.grpc.ClientStreamTracer;
 import io.grpc.Deadline;
-import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
-import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.io.File;
 import java.net.URLEncoder;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -90,7 +90,7 @@ public class Keepers implements ClientInterceptor {
   public <Q, A> ClientCall<Q, A> interceptCall(
       MethodDescriptor<Q, A> method, CallOptions options, Channel channel) {
     if ("LeaseKeepAlive".equals(method.getBareMethodName())) {
-      return new Renewals<>(channel.newCall(method, options));
+      return new Renewals<>(() -> channel.newCall(method, options));
     }
     if (method.getType() != MethodDescriptor.MethodType.UNARY) {
       return channel.newCall(method, options);
@@ -102,39 +102,111 @@ public class Keepers implements ClientInterceptor {
         deadline -> channel.newCall(method, waits ? ours : ours.withDeadline(deadline)), waits);
   }
 
-  /** Ends a call whose renewals go unanswered. The library then makes another, at the next keeper. */
-  static class Renewals<Q, A> extends SimpleForwardingClientCall<Q, A> {
-    final AtomicLong answers = new AtomicLong();
+  /**
+   * Sends a renewal that goes unanswered to the next keeper too, and goes on with the call that
+   * answers first. It waits for all of them, since the link or a proxy may only be slow.
+   */
+  static class Renewals<Q, A> extends ClientCall<Q, A> {
+    final Supplier<ClientCall<Q, A>> newCall;
+    final List<ClientCall<Q, A>> calls = new CopyOnWriteArrayList<>();
+    Listener<A> caller;
+    Metadata headers;
+    long answers;
+    boolean isWaiting;
+    boolean isEnding;
 
-    Renewals(ClientCall<Q, A> call) {
-      super(call);
+    Renewals(Supplier<ClientCall<Q, A>> newCall) {
+      this.newCall = newCall;
     }
 
     @Override
-    public void start(Listener<A> caller, Metadata headers) {
-      var counting =
-          new SimpleForwardingClientCallListener<A>(caller) {
-            @Override
-            public void onMessage(A answer) {
-              answers.incrementAndGet();
-              super.onMessage(answer);
-            }
-          };
-      super.start(counting, headers);
+    public synchronized void start(Listener<A> caller, Metadata headers) {
+      this.caller = caller;
+      this.headers = headers;
+      open();
     }
 
     @Override
     public synchronized void sendMessage(Q renewal) {
-      long before = answers.get();
-      // The library gives up a lease whose first renewal takes 5 s, so another keeper must have time.
-      CompletableFuture.delayedExecutor(2500, MILLISECONDS).execute(() -> endUnlessAnswered(before));
-      super.sendMessage(renewal);
+      if (!isWaiting) {
+        isWaiting = true;
+        repeatLater(renewal, answers);
+      }
+      calls.forEach(call -> call.sendMessage(renewal));
     }
 
-    synchronized void endUnlessAnswered(long before) {
-      if (answers.get() == before) {
-        cancel("a renewal was not answered", null);
+    @Override
+    public synchronized void halfClose() {
+      isEnding = true;
+      calls.forEach(ClientCall::halfClose);
+    }
+
+    @Override
+    public void request(int messages) {}
+
+    @Override
+    public synchronized void cancel(String message, Throwable cause) {
+      isEnding = true;
+      calls.forEach(call -> call.cancel(message, cause));
+    }
+
+    ClientCall<Q, A> open() {
+      var call = newCall.get();
+      var copy = new Metadata();
+      copy.merge(headers);
+      calls.add(call);
+      call.start(
+          new Listener<>() {
+            @Override
+            public void onMessage(A answer) {
+              if (keepOnly(call)) {
+                caller.onMessage(answer);
+              }
+            }
+
+            @Override
+            public void onClose(Status status, Metadata trailers) {
+              if (wasLast(call)) {
+                caller.onClose(status, trailers);
+              }
+            }
+          },
+          copy);
+      call.request(Integer.MAX_VALUE);
+      return call;
+    }
+
+    void repeatLater(Q renewal, long before) {
+      // The library gives up a lease whose first renewal takes 5 s, so another keeper must have time.
+      CompletableFuture.delayedExecutor(2500, MILLISECONDS).execute(() -> repeat(renewal, before));
+    }
+
+    synchronized void repeat(Q renewal, long before) {
+      if (answers == before && !isEnding && !calls.isEmpty()) {
+        if (calls.size() < 3) {
+          open().sendMessage(renewal);
+        }
+        repeatLater(renewal, before);
       }
+    }
+
+    /** The library itself repeats the other leases' renewals that are still unanswered. */
+    synchronized boolean keepOnly(ClientCall<Q, A> first) {
+      if (!calls.contains(first)) {
+        return false;
+      }
+      answers++;
+      isWaiting = false;
+      for (var call : calls) {
+        if (call != first && calls.remove(call)) {
+          call.cancel("another keeper has answered", null);
+        }
+      }
+      return true;
+    }
+
+    synchronized boolean wasLast(ClientCall<Q, A> call) {
+      return calls.remove(call) && calls.isEmpty();
     }
   }
 

@@ -1,6 +1,6 @@
-# The Node example's single renewals had too few tries, or too many
+# The Node example's single renewals had too few tries, or too many (TW5)
 
-**Who found it.** An independent check of [the fix for renewals](node-streams-at-a-frozen-keeper.md), as two leads.
+**Who found it.** An independent check of [the fix for renewals](node-streams-at-a-frozen-keeper.md), as two leads. A later one reproduced the first.
 
 **How it showed.** `keepaliveOnce` of a lease from `namespace()` had no deadline and no second try, and so hung at a keeper that did not answer. After a grant that had timed out, it went on trying for five minutes, and opened a stream each time.
 

@@ -44,6 +44,12 @@ def is_passing(error: Any) -> bool:
     return code == "UNKNOWN" and "etcdserver:" not in text
 
 
+def unknown_outcome() -> Any:
+    """The last try's own error may say that it had no effect, though an earlier try had."""
+    none = grpc.aio.Metadata()
+    return grpc.aio.AioRpcError(grpc.StatusCode.DEADLINE_EXCEEDED, none, none, "the outcome is unknown")
+
+
 class Once:
     """Stands in for a channel. It gives a call an id, and sends it to one keeper after another until it is answered."""
 
@@ -62,8 +68,10 @@ class Once:
                     seconds = min(try_seconds, end - time.monotonic())
                     return await senders[turn % len(senders)](request, timeout=seconds, metadata=metadata)
                 except grpc.aio.AioRpcError as error:
-                    if not is_passing(error) or time.monotonic() > end:
+                    if not is_passing(error):
                         raise
+                    if time.monotonic() > end:
+                        raise unknown_outcome() from error
                     if error.code().name == "DEADLINE_EXCEEDED":
                         # It may be too large to cross its link in that time.
                         try_seconds *= 2

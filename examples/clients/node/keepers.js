@@ -37,8 +37,13 @@ retries.onRetry(({ error }) => {
   if (error instanceof GRPCDeadlineExceededError) current.getStore().eachMs *= 2;
 });
 
-function persist(call) {
-  return current.run({ id: uuid7(), end: Date.now() + PATIENCE_MS, eachMs: TRY_MS }, () => retries.execute(call));
+async function persist(call) {
+  try {
+    return await current.run({ id: uuid7(), end: Date.now() + PATIENCE_MS, eachMs: TRY_MS }, () => retries.execute(call));
+  } catch (error) {
+    // The last try's own error may say that it had no effect, though an earlier try had.
+    throw isPassing(error) ? new GRPCDeadlineExceededError("the outcome is unknown", { cause: error }) : error;
+  }
 }
 
 // The caller's deadline is for all tries together.

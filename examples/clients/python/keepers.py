@@ -50,6 +50,12 @@ def is_passing(error: Any) -> bool:
     return code == "UNKNOWN" and "etcdserver:" not in text
 
 
+def unknown_outcome() -> Any:
+    """The last try's own error may say that it had no effect, though an earlier try had."""
+    none = grpc.aio.Metadata()
+    return grpc.aio.AioRpcError(grpc.StatusCode.DEADLINE_EXCEEDED, none, none, "the outcome is unknown")
+
+
 class Once:
     """Stands in for a stub. It gives a call an id, and sends it to one keeper after another until it is answered."""
 
@@ -70,8 +76,10 @@ class Once:
                         return list(send(iter(renewals), seconds, metadata=metadata))
                     return send(request, seconds, metadata=metadata)
                 except grpc.RpcError as error:
-                    if not is_passing(error) or time.monotonic() + pause > end:
+                    if not is_passing(error):
                         raise
+                    if time.monotonic() + pause > end:
+                        raise unknown_outcome() from error
                     if error.code().name == "DEADLINE_EXCEEDED":
                         # It may be too large to cross its link in that time.
                         try_seconds *= 2

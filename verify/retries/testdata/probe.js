@@ -22,10 +22,10 @@ assert.equal((await lease.keepaliveOnce()).TTL, "15");
 // No delete is ever answered. The tries must end with the caller's deadline, and not after five minutes.
 const deadline = new Date(Date.now() + 500);
 const late = setTimeout(() => assert.fail("a call went on past its deadline"), 30_000);
-await assert.rejects(client.delete().key("k").options({ deadline }).exec());
+await assert.rejects(client.delete().key("k").options({ deadline }).exec(), /the outcome is unknown/);
 // The error of a grant is final, though its kind may pass.
 const ungranted = client.lease(15, { autoKeepAlive: false, deadline });
-await assert.rejects(ungranted.keepaliveOnce(), /DEADLINE_EXCEEDED/);
+await assert.rejects(ungranted.keepaliveOnce(), /the outcome is unknown/);
 clearTimeout(late);
 client.close();
 

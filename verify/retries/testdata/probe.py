@@ -1,4 +1,5 @@
 import grpc
+from etcd3 import etcdrpc
 from keepers import connect
 
 client = connect()
@@ -12,5 +13,10 @@ try:
 except grpc.RpcError as error:
     told = error.details()
 assert "permission denied" in told
+try:
+    told = client.kvstub.DeleteRange(etcdrpc.DeleteRangeRequest(key=b"k"), 2)
+except grpc.RpcError as error:
+    told = error.details()
+assert told == "the outcome is unknown", told
 client.metadata = (("blindlog-request-id", "own"),)
 client.compact(1)

@@ -12,4 +12,4 @@ It refuses puts and shows `low on space`, but drops no history. Its score is as 
 **Tests.** `a_leader_with_no_room_for_its_values_serves_if_no_keeper_has_more` and `deleting_records_makes_room_for_the_values_that_keepers_lack` in the simulator, and `TestALeaderWithNoRoomThatIsCutOffIsReplaced` on real processes.
 Two scripts that pinned "nothing is served" now require reads, and then puts. Two scenarios waited for a refill to reach the reserve, and now wait for the new limit.
 
-**Cost.** Until there is room, the acceptors that are asked learn which values are read, as in any refill. Such a leader cannot backfill an acceptor with values that it does not hold.
+**Cost.** Until there is room, the acceptors that are asked learn which values are read, as in any refill. Backfills and `redeal` [needed fixes of their own](no-refill-from-a-cramped-leader.md).

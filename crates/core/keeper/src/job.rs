@@ -163,6 +163,13 @@ pub(crate) enum ReplicatorResult {
         /// About how many values the acceptor's gap has, if the job counted them.
         values_in_gap: Option<u64>,
     },
+    /// For the keys of the values in that acceptor's gap that this keeper has no room for.
+    Searched(AcceptorId, Searched),
+}
+
+pub(crate) enum Searched {
+    Partly(ValueSearch),
+    Wholly(FoundValues),
 }
 
 pub(crate) enum Redealt {

@@ -305,6 +305,8 @@ impl Executor {
             history_bytes: self.history_bytes,
             is_tight: work.low_on_space || work.standby_low_on_space || work.is_acceptor_cramped,
             pauses_redeal: work.low_on_space || work.standby_low_on_space,
+            lacks_room_for_values: self.tx.totals().pass().is_some()
+                && self.reader.lacks_room_for_values(),
             is_room_wanted: !self.refused.is_empty() && !work.room.is_critical,
         };
         // In slots after the commands', so that no reply waits for a chunk's bytes.

@@ -185,9 +185,43 @@ impl Snapshot {
         let files = &self.shared.entries.values;
         let (values, end) = self.shared.watch(files.read(range.clone(), is_live, bytes_max))?;
         self.shared.watch(files.check_keys(&values, live))?;
+        let (values, end) =
+            self.with_demanded(&values, live, range.start..end, bytes_max).unwrap_or((values, end));
         let expected = live.iter_from(range.start).take_while(|&address| address < end);
         files.check_found(expected, &values)?;
         Ok((values, end.slot))
+    }
+
+    /// The live values of the first slots of `range`, and where those end, if the `stored` ones lack
+    /// some that are in memory. It stops before a slot with one that is in neither place.
+    fn with_demanded(
+        &self,
+        stored: &[Value],
+        live: &Live,
+        range: Range<Address>,
+        bytes_max: usize,
+    ) -> Option<(Vec<Value>, Address)> {
+        let mut stored = stored.iter().peekable();
+        let (mut values, mut end) = (Vec::<Value>::new(), range.end);
+        let (mut bytes, mut first_demanded) = (0, None);
+        for address in live.iter_from(range.start).take_while(|it| range.contains(it)) {
+            let value = stored.next_if(|it| it.address == address).cloned().or_else(|| {
+                self.shared
+                    .demand
+                    .get(address)
+                    .inspect(|_| _ = first_demanded.get_or_insert(address))
+            });
+            let is_full = bytes >= bytes_max
+                && values.last().is_some_and(|it| it.address.slot < address.slot);
+            let Some(value) = value.filter(|_| !is_full) else {
+                end = Address::first_of(address.slot);
+                break;
+            };
+            bytes += value.weight();
+            values.push(value);
+        }
+        values.retain(|it| it.address < end);
+        first_demanded.is_some_and(|it| it < end).then_some((values, end))
     }
 
     /// The values of those of its own `rows` that have one, in the same order.

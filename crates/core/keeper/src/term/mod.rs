@@ -12,6 +12,7 @@ mod forfeit;
 mod gathering;
 mod hedge;
 mod leader_transfer;
+mod loan;
 mod parked_writes;
 mod pass_limit;
 mod proposer;

@@ -24,6 +24,7 @@ use store::Wanted;
 use super::context::Context;
 use super::delivery::Delivery;
 use super::gathering::Gathering;
+use super::loan::Loan;
 use crate::flow::Node;
 use crate::job::{Lane, Purpose, Redealt, ReplicatorResult, TermResult};
 use crate::log::weight;
@@ -75,6 +76,7 @@ struct Route {
     backfill: Option<Inflights>,
     last_backfill: Delivery,
     backfilled_bytes: u64,
+    loan: Loan,
     pace: Pace,
     progress: Progress,
     backlog: Backlog,
@@ -160,6 +162,7 @@ impl Replicator {
                     self.dealt.insert(shares[0].tag.slot, shares);
                 }
             }
+            ReplicatorResult::Searched(to, it) => self.routes[to.index()].loan.finish(it),
             ReplicatorResult::Redealt {
                 to,
                 purpose,
@@ -294,6 +297,10 @@ impl Route {
             [&mut self.shares, &mut self.fragments].into_iter().for_each(ReadAhead::clear);
         }
         self.send_what_was_read(id, leader, cx.now);
+        let gap_end = leader.acceptor(id).map(|it| it.gap.end);
+        let unsent = self.backfill.as_ref().zip(gap_end).map(|(sent, end)| sent.next()..end);
+        let unsent = (id, unsent.filter(|it| !it.is_empty()));
+        self.loan.poll(unsent, 2 * backfill_bytes(&cx.settings.dealer), leader.ballot(), cx);
         let Some(view) = leader.acceptor(id) else {
             return (self.progress, self.backlog, self.wanted) = Default::default();
         };

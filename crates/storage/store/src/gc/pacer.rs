@@ -96,6 +96,8 @@ pub(crate) struct Run {
     pub is_tight: bool,
     /// Whether that rests on more than the word of acceptors that may lie.
     pub pauses_redeal: bool,
+    /// See [`Reader::lacks_room_for_values`](crate::Reader::lacks_room_for_values).
+    pub lacks_room_for_values: bool,
     /// Whether puts were refused, and no client would have to wait for a pass.
     pub is_room_wanted: bool,
 }
@@ -303,6 +305,7 @@ mod tests {
             history_bytes: 0,
             is_tight: false,
             pauses_redeal: false,
+            lacks_room_for_values: false,
             is_room_wanted: false,
         }
     }

@@ -62,7 +62,7 @@ impl Rewriter {
         tx.allow_garbage(self.pacer.budget(run.after).garbage_bytes_max);
         let mut batches = Vec::new();
         if let Some(chunk) = chunk.or(self.unfinished.take_if(|_| has_room)) {
-            self.rewrite_chunk(chunk, tx, &mut batches)?;
+            self.rewrite_chunk(chunk, run, tx, &mut batches)?;
             meters::cleaned_bytes(self.options.shard.0)
                 .inc_by(batches.iter().map(|it| it.bytes() as u64).sum());
         }
@@ -89,6 +89,7 @@ impl Rewriter {
     fn rewrite_chunk(
         &mut self,
         mut chunk: Chunk,
+        run: Run,
         tx: &mut Transaction,
         batches: &mut Vec<Draft>,
     ) -> Result<()> {
@@ -116,7 +117,8 @@ impl Rewriter {
             if tx.open_bytes() >= bytes_max {
                 batches.push(tx.seal(&[], block_bytes)?);
             }
-            tx.rewrite(old, is_redealt)?;
+            // Each keeper would store the new copy, also of a value that it had no room for.
+            tx.rewrite(old, is_redealt && !run.lacks_room_for_values)?;
         }
         let trim = if chunk.rows.is_empty() { self.pacer.advance(&chunk) } else { None };
         if let Some((to, bytes)) = trim {

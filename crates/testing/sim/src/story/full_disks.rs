@@ -431,6 +431,47 @@ fn a_leader_with_no_room_for_its_values_serves_if_no_keeper_has_more() {
     assert!(story.oldest_revision() <= 1, "the refill has cost history");
 }
 
+/// TV1.
+#[test]
+fn a_leader_with_no_room_for_its_values_refills_acceptors() {
+    let mut story = with_new_keepers([CRAMPED_BYTES; 3], 100);
+    story.wait(20_000 * MS);
+    // One after the other, and then two at once.
+    for numbers in [&[7][..], &[6], &[1, 2]] {
+        let ids = Vec::from_iter(numbers.iter().map(|&it| AcceptorId(it)));
+        for &id in &ids {
+            story.world.kill(Node::Acceptor(id));
+            story.world.acceptors[id.index()].wipe();
+            story.world.cx.oracle.accusations.rolled_back(id);
+            story.world.start(Node::Acceptor(id));
+        }
+        story.require("every fragment", |world| {
+            ids.iter().all(|id| world.acceptors[id.index()].is_whole(&world.cx))
+        });
+    }
+    assert!(story.is_served() && is_low(&mut story.world) && !story.takes_puts());
+}
+
+/// TV3. Each read brings the values that the keepers lack into memory, where the pass finds them.
+#[test]
+fn a_redeal_does_not_fill_keepers_that_have_no_room_for_their_values() {
+    let mut story = with_new_keepers([CRAMPED_BYTES; 3], 100);
+    story.wait(20_000 * MS);
+    let (leader, end) = (usize::from(story.leader().0), story.world.cx.oracle.votes.end());
+    story.world.ask_for_a_pass(Pass::Values);
+    for _ in 0..600 {
+        story.world.call(leader, false);
+        story.wait(100 * MS);
+        let free_bytes = story.world.keepers[leader].machine.disk.free_bytes().unwrap();
+        assert!(free_bytes > RESERVE_BYTES / 2, "only {free_bytes} bytes are left");
+    }
+    story.delete(2..4);
+    story.world.keepers.iter().for_each(|it| it.machine.disk.set_capacity(1 << 20));
+    story.require("the pass to end", |world| {
+        world.keepers[leader].usage().unwrap().dealt_from >= end
+    });
+}
+
 #[test]
 fn deleting_records_makes_room_for_the_values_that_keepers_lack() {
     let mut story = with_new_keepers([CRAMPED_BYTES; 3], 100);

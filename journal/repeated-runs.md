@@ -63,17 +63,18 @@ With `STORY_SEED` from 1 to 8, between none and nine of the 268 scripts failed, 
 | Two of outcomes that were lost with a link, `status_tells_of_a_burst_that_was_refused`, `a_write_that_was_lost_on_its_way_to_a_living_leader_is_soon_given_up`, `a_keeper_whose_pieces_come_late_leaves_them_to_the_leader` | 1, 3, 5, 7 | They judged a slow clock's timers by the true time. **Mended:** the clocks stay wrong, and they measure by that keeper's. |
 | `a_leaver_is_not_dropped_while_its_write_may_yet_be_answered` | 1 | Setting its clocks true in mid-run made one go backwards. **Mended** in the same way. |
 | `a_leader_whose_fifth_acceptor_is_full_is_replaced` | 1, 2, 6, 7 | It left 7,000 bytes of a reserve of 8,000, and a file that is being copied counts as free. **Mended:** it leaves under half. |
-| `a_pass_that_makes_the_disks_low_costs_no_history_and_no_put` | 1, 4, 5, 7 | A pass pauses for 30 s each time that it makes a disk low again, and so outlasted the script's 100 s. Not mended: a longer wait was looser, and was taken back. |
-| `garbage_that_makes_the_disks_low_costs_no_history` | 4, 7 | Its deletes made the disks low, so the garbage went too soon. **Mended** by room for them. With 7 it now fails its setup: cleaning ends the shortage before the script sees it. |
+| `a_pass_that_makes_the_disks_low_costs_no_history_and_no_put` | 1, 4, 5, 7 | A pass pauses for 30 s each time that it makes a disk low again, and so outlasted the script's 100 s. The script's fault, since the pause is meant. **Mended:** it allows 30 s more for each pause that it counts. |
+| `garbage_that_makes_the_disks_low_costs_no_history` | 4, 7 | Its deletes made the disks low, so the garbage went too soon. **Mended** by room for them. With 7 it now fails its setup, by its own fault: the acceptors are low for some milliseconds, and cleaning ends that before a keeper's status shows it. |
 | `a_keeper_that_is_far_behind_does_not_keep_a_slower_one_from_its_turn` | 2 | That keeper had caught up before it campaigned. **Mended:** its feed is held back. |
 | `a_keeper_that_keeps_restarting…` | 3 | It needs the first keeper to lead. **Mended:** that one is given the lead. |
 | `a_full_leader_does_not_give_way…` | 3 | The disk filled before the put had its slot, which was then refused. **Mended:** it waits for the entry. |
-| Three of full disks that forbid any slot while puts are refused | 1 | The history went just then, and its cleaning took slots. Not mended: the best of twenty tries was looser, and was taken back. |
-| `a_leader_is_sent_each_fragment_once` | 1, 8 | Each fragment was asked for once. The excess is put down to the answers to challenges in the longer run. Not mended: twice as many values was looser, and was taken back. |
+| Three of full disks that forbid any slot while puts are refused | 1 | The history went just then, and its cleaning took slots. The scripts' fault. **Mended:** they look again only if the oldest revision or the trim point moved. |
+| `a_leader_is_sent_each_fragment_once` | 1, 8 | Each fragment was asked for once. A trace shows that the excess is answers to challenges, so the script's fault. **Mended:** it counts until the refill is over. |
 | `a_leader_without_values_catches_up_an_acceptor_that_it_needs` | 4, 6 | Not traced. It now passes with 0 to 8. |
 | `acceptors_give_their_last_room_to_a_new_leader_and_to_a_restart` | 1 | The product: two slots in flight did not fit, and reads stopped. That is [A17](bugs/reads-on-disks-that-others-filled.md#what-is-still-open). Not mended. |
-| `a_leader_is_sent_each_copy_once` | 5 | The product: a feed was on its way when the keeper campaigned, and it fetched the same slots as copies. That costs time only. Not mended. |
-| `a_standby_that_is_away_for_a_moment_does_not_start_over_for_a_pass` | 4 | The product: the pass trimmed a slot that the standby lacked, and it started over 0.5 s after the cut. That costs time only. Why the trim did not wait was not traced. Not mended. |
+| `a_leader_is_sent_each_copy_once` | 5 | The product: a feed was on its way when the keeper campaigned, and it fetched the same slots as copies. That costs time only, and is [open as K187](bugs/a-feed-to-a-candidate.md). |
+| `a_standby_that_is_away_for_a_moment_does_not_start_over_for_a_pass` | 4 | The product: the pass trimmed a slot that the standby lacked, and it started over 0.5 s after the cut. [**Fixed.**](bugs/a-pass-overtook-a-lost-feed.md) |
+| `history_is_dropped_only_once_an_acceptor…` | 7 | Its deletes use up the last room of two acceptors that every quorum needs, and are then refused for longer than it waits. By reading, the product waits there for the minute that the script is about. That was not run to its end. Not mended. |
 
 So a change that gives the scripts other luck may well fail a few. Each seed always takes the same course, so none is unsteady in `./check`.
 

@@ -76,4 +76,8 @@ Nobody else has read these changes.
 - The first three rows are put back as they were. They pass with their own seed, and [fail with some others](repeated-runs.md).
 - K166 has an expected failure and a known issue again. `stray_ids_of_long_ago…` runs both ways, and the test of an id behind the proxy has its two shards again.
 - TO5's known issue names the audit events, and S15 agrees with the page on audits. `starvation_that_follows_the_lead…` did catch its mutant in a later run.
-- Not done: the fifth acceptor that is merely low, the earlier life of a liar, K174's cores, BK21's case, the tests that show little, and the five expected failures.
+- Two of those three rows were then mended as the table asks. The third now counts bytes only until the refill is over, with its 60 values.
+- `a_leader_whose_fifth_acceptor_is_merely_low_is_replaced` leaves 7,000 bytes and has nothing to copy. It fails without its rule.
+- Liars keep their earlier life while they are to be named. Only if none of the unnamed is sent a share for 20 election timeouts do they get a session without it, and must then be named.
+- K27's message needs that nobody is named. K151's needs an unchanged ballot, and that the stops delay the leader's clients.
+- Not done: K174's cores, BK21's case, the tests that show little, and the expected failures of TO5, K109c and K165.

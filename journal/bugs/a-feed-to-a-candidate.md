@@ -1,4 +1,4 @@
-# K186: a candidate fetches again what it was being fed
+# K187: a candidate fetches again what it was being fed
 
 **Who found it.** A script of the simulator, with `STORY_SEED=5`. It was not run on real processes.
 

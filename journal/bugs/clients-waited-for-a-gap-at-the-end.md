@@ -15,7 +15,13 @@ It takes keepers without a saved list of live values: new ones, or ones that wer
 With the list, a restart of all keepers is served during the census (`a_saved_list_fills_the_gap_of_an_acceptor_that_clients_need_during_the_census`).
 
 **Why it stays.** The acceptor must have the gap's live values before it votes, and a backfill says that these are all. The gap's headers are trimmed, and any row may name one of its values.
-So without a list, every row must be read first, and the census is that one reading. Two ways round it were weighed, and neither was built:
+So without a list, every row must be read first, and the census is that one reading.
+
+**An attempt, taken back.** We had the backfill count its own gap, beside the census: one scan of a snapshot, which kept only the gap's values and compared all rows with the log's totals.
+The expected failure then passed, but only because the simulator slows the census's lane and not that job. On a real store of a million values the scan took 0.82 to 0.90 s of CPU, and the whole census 1.10 to 1.13 s.
+So it would save a quarter of the wait at best, while the census runs beside it. It would also hold one snapshot for minutes, which the census takes care not to do. And a new keeper learns that it lacks values only from the census, so it would gain nothing.
+
+Two other ways were weighed, and not built:
 
 - A vote in spite of the gap breaks the rule that a node catches up before it votes.
 - A new keeper could count while it replays the log, which reads every row too. That shortens the wait, which still grows with the store. Cleaning would then trust a second way of making the list.

@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 use net::Event;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tokio::net::TcpStream;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::fixture::{Fixture, parcel};
 use crate::raw::{self, LINK};
@@ -142,4 +143,34 @@ async fn injected_delay_applies_each_way() {
     assert!(sent.elapsed() >= Duration::from_millis(100));
     events.recv().await;
     assert!(sent.elapsed() >= Duration::from_millis(200));
+}
+
+/// K188. Its connections get through one by one, as on a machine that is starved of CPU.
+#[tokio::test]
+#[should_panic(expected = "a wide link never opens")]
+async fn a_wide_link_opens_however_slowly_its_handshakes_go() {
+    assert!(opens_slowly(1, Duration::from_secs(60)).await, "a narrow link does not open");
+    assert!(opens_slowly(32, Duration::from_secs(8)).await, "a wide link never opens");
+}
+
+/// A relay passes on 25 connections a second. A link to a keeper has three times `streams`.
+async fn opens_slowly(streams: u8, patience: Duration) -> bool {
+    let fixture = Fixture::with(|text| format!("{text}streams_per_link = {streams}"));
+    let _echo = fixture.echo("keeper-a2").await;
+    let address = fixture.node("keeper-a2").address.clone();
+    let relay = TcpListener::bind((address.split(':').next().unwrap(), 0)).await.unwrap();
+    let caller = fixture.copy(|it| it.replace(&address, &relay.local_addr().unwrap().to_string()));
+    let (_sender, mut events) = caller.dial("keeper-a1", "keeper-a2");
+    let relaying = async {
+        loop {
+            let (mut from, _) = relay.accept().await.unwrap();
+            let mut to = TcpStream::connect(&address).await.unwrap();
+            tokio::spawn(async move { copy_bidirectional(&mut from, &mut to).await });
+            tokio::time::sleep(Duration::from_millis(40)).await;
+        }
+    };
+    tokio::select! {
+        event = tokio::time::timeout(patience, events.recv()) => event == Ok(Some(Event::Connected)),
+        () = relaying => unreachable!(),
+    }
 }

@@ -58,7 +58,7 @@ fn a_leader_is_sent_each_copy_once() {
     });
 }
 
-/// K186. The leader has lost the acceptors, but feeds the standby until that campaigns.
+/// K187. The leader has lost the acceptors, but feeds the standby until that campaigns.
 #[test]
 #[should_panic(expected = "the feed crossed the link in vain")]
 fn a_feed_that_is_on_its_way_to_a_candidate_is_not_fetched_again() {

@@ -51,3 +51,5 @@
 | `sift_queue` reads only the first `FOLDED_ROWS` rows | Reproduced, and [fixed](bugs/no-backup-of-full-disks.md#a-long-queue). |
 | A follower leaves its keepers after a change of their addresses is applied | Reproduced, and [fixed](bugs/a-backup-that-lost-its-keepers.md#an-edit-that-was-applied-tx2). |
 | A restart on a full disk deletes the adopted `calls.unstored` | Reproduced, and [fixed](bugs/a-stop-on-a-full-disk.md). |
+| 0.2.0 ignores `calls.unstored` | Reproduced, and left. The calls stay in the file, and are stored when the keeper runs this release again. |
+| A crash under 0.2.0 leaves `calls.unbroken` in place | Reproduced, and left. 0.2.0 drops its last reads at any crash and raises no alert, and none fires for that after the return either. The trail has the mark. |

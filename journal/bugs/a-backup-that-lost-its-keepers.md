@@ -1,4 +1,4 @@
-# A following backup did not know of keepers that had moved (TN3, TN4, TU1, TX2)
+# A following backup did not know of keepers that had moved (TN3, TN4, TU1, TX2, TZ1)
 
 **Who found it.** An independent check of the runbook.
 
@@ -18,5 +18,5 @@ It now reads its file again only once that has a later version. Test: `an_edit_o
 ## An edit that was applied (TX2)
 
 Keepers take a new `client` address only when they are restarted. Until then the follower dialled only the new ones, and stored nothing. That was a lead from reading, and an independent check showed it too.
-It now leaves the old addresses only once every shard answers at the new ones. Test: `TestABackupStaysWithKeepersThatHaveNotTakenTheirNewAddresses`.
+It now leaves the old addresses only once as many of each shard's keepers answer at the new ones. A first fix left them for a single keeper, and stood still if that one died (TZ1). Test: `TestABackupStaysWithKeepersThatHaveNotTakenTheirNewAddresses`.
 A run that begins in that time, or begins again after an outage, has only the new addresses, and says that they do not answer.

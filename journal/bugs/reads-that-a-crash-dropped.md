@@ -20,7 +20,7 @@ An independent check moved a stopped keeper's folder with `cp`, which lost its u
 
 ## An image of the disk's blocks (TR4)
 
-The same check put back such an image, which keeps the inode. The keeper stored the reads of the four seconds before it again, under a new id, and `audit` listed them twice. A power cut could do the same.
+The same check put back such an image, which keeps the inode. The keeper stored the reads of the four seconds before it again, under a new id, and `audit` listed them twice. A power cut could do the same, if the file kept a call and lost its page's id. The promise check saw one denial listed twice after its crashes and power cuts (PC20), which fits that.
 
 A page's id is now a hash of its oldest sheet's number and first event, which the file has too. Pages from the file rank below whole ones by the id's low bits, and `audit` shows only the highest of each hash. No format changes.
 To drop equal lines was rejected, since two reads in one millisecond can be equal. So was binding the file to the boot id, which would trade lines that are doubled for lines that are lost.

@@ -50,7 +50,7 @@ func TestABackupFollowsItsKeepersToNewMachines(t *testing.T) {
 	})
 }
 
-// TX2. Keepers take a new address only when they are restarted.
+// TX2, TZ1. Keepers take a new address only when they are restarted.
 func TestABackupStaysWithKeepersThatHaveNotTakenTheirNewAddresses(t *testing.T) {
 	t.Parallel()
 	d := deployWithAFollower(t)
@@ -59,6 +59,13 @@ func TestABackupStaysWithKeepersThatHaveNotTakenTheirNewAddresses(t *testing.T) 
 		t.Fatal(said)
 	}
 	d.awaitBackupOf(time.Now().Add(5 * time.Second))
+	d.kill("keeper-3")
+	d.copy(filepath.Join(d.admin, "bundles", "keeper-3"), d.folder("keeper-3"))
+	d.start("keeper-3")
+	// Longer than the follower takes to ask all addresses twice.
+	d.awaitBackupOf(time.Now().Add(14 * time.Second))
+	d.kill("keeper-3")
+	d.awaitBackupOf(time.Now())
 }
 
 // TX4

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use config::{Cluster, Shard};
-use futures_util::future::try_join_all;
+use futures_util::future::join_all;
 use keeper_server::admin;
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use transfer::{KeyValue, Source, Tls};
 
 use crate::pack::{Contents, Pack, Row};
@@ -18,6 +18,7 @@ use crate::{Archive, Entry, Plan, Say};
 
 const FETCH_INTERVAL: Duration = Duration::from_secs(5);
 const MOVE_INTERVAL: Duration = Duration::from_secs(1);
+const ANSWER_PATIENCE: Duration = Duration::from_secs(5);
 const FETCH_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The one that is committed. The writer's own file may be older, or have edits that are not.
@@ -48,7 +49,7 @@ impl LatestConfiguration {
     }
 
     /// Says what has changed since connections were made to `earlier` with these `certificates`, once
-    /// every shard answers new ones. A keeper takes a new address only when it is restarted.
+    /// each shard has as many keepers that answer new ones. A keeper takes a new address only when it is restarted.
     pub async fn await_change(
         &self,
         earlier: &Cluster,
@@ -65,8 +66,9 @@ impl LatestConfiguration {
             } else {
                 continue;
             };
-            if let Ok(shards) = Source::of_each_shard(&latest.cluster())
-                && try_join_all(shards.iter().map(|it| it.list_erasures(u64::MAX))).await.is_ok()
+            let cluster = latest.cluster();
+            if let Ok((old, new)) = tokio::try_join!(answering(earlier), answering(&cluster))
+                && old.into_iter().zip(new).all(|(old, new)| new >= old.max(1))
             {
                 return change;
             }
@@ -118,6 +120,17 @@ impl LatestConfiguration {
             }
         }
     }
+}
+
+/// By shard, how many of its keepers answer.
+async fn answering(cluster: &Cluster) -> Result<Vec<usize>> {
+    let answers = async |keeper: Source| {
+        matches!(timeout(ANSWER_PATIENCE, keeper.list_erasures(u64::MAX)).await, Ok(Ok(_)))
+    };
+    let count = async |shard: Source| {
+        join_all(shard.each().map(answers)).await.into_iter().filter(|&it| it).count()
+    };
+    Ok(join_all(Source::of_each_shard(cluster)?.into_iter().map(count)).await)
 }
 
 impl Archive {

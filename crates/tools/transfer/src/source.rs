@@ -88,6 +88,11 @@ impl Source {
         Ok((0..count).map(|it| Self { shard: Some(ShardId(it)), ..self.clone() }).collect())
     }
 
+    /// Each of its members by itself.
+    pub fn each(&self) -> impl Iterator<Item = Self> {
+        self.endpoints.each().map(|it| Self { endpoints: Arc::new(it), ..self.clone() })
+    }
+
     /// Fetches only the records that have changed since `revision`.
     pub fn newer_than(&self, revision: i64) -> Self {
         Self { min_mod_revision: revision + 1, ..self.clone() }

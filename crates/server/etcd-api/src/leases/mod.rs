@@ -240,9 +240,10 @@ impl Connection {
     ) -> Result<Reply, Status> {
         let Self { api, caller, quota, .. } = self;
         let mut permit = api.gate.check(caller, need).await?;
-        // A leader of 0.2.0 cannot repeat the answer to a lease's command.
-        let id = id.filter(|_| api.is_upgraded());
         loop {
+            // A leader of 0.2.0 cannot repeat the answer to a lease's command. If this keeper has
+            // missed the upgrade, its permit is outdated, and the next turn has the id.
+            let id = id.filter(|_| api.is_upgraded());
             let actor = match api.gate.denies(caller, Need::Administration) {
                 true => Actor::Client(caller.proof.cert.bearer.name().to_owned()),
                 false => Actor::Administrator,

@@ -17,7 +17,7 @@
 | A `redeal` during a refill rewrites all headers again and again | Not reached. |
 | After an import, a watch from the compacted revision scans all versions | Not reached. |
 | The page cache's size is read from the root cgroup | Not reached. |
-| A short outage passes for a clock that was set | Its kin on full disks is [fixed](bugs/a-stall-that-moved-dates.md). The case itself was not run. |
+| A short outage passes for a clock that was set | Its kin on full disks is [fixed](bugs/a-stall-that-moved-dates.md). The case itself did not show in one run with a `history_age` of two minutes: nine pauses and restarts of 2 to 4.5 s, of all keepers or all acceptors, moved no date. |
 | K106 | [Fixed](bugs/a-start-with-the-clocks-ahead.md) earlier. |
 | K134: a full ZFS, or btrfs with snapshots | [Reproduced on btrfs](bugs/limits-that-df-hides.md), and open. ZFS was not run. |
 | K162 | It is in the known issues, and was not worked on. |

@@ -18,6 +18,8 @@
 
 **Cause.** Such a node has heard of no commit. It took the committed quota as soon as it had, but kept its file's reserve.
 
-**Fix.** When a node first hears of a commit, its `Account` settles on the reserve that it would have started with had it known that commit. Every reader of the reserve takes the smaller of the two. A later change still waits for a restart.
+**Fix.** When a node first hears of its file's version or a later one, its `Account` settles on the reserve that it would have started with had it known that commit. Every reader of the reserve takes the smaller of the two. A later change still waits for a restart.
 
 **Test.** `TestAReserveThatIsNotAppliedStopsNoPutAtEmptyKeepers`.
+
+At first it settled on hearing of any commit. An independent check showed that a disk which knew only an earlier version than its file then kept the file's reserve (UA1). The test is `TestAReserveThatIsNotAppliedStopsNoKeeperThatMissedAnApply`.

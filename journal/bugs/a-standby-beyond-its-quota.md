@@ -17,8 +17,9 @@ Once deletes have made room it fetches what it lacks. It also does so if no othe
 
 **Cause.** After a minute any shortage of the leader's cost history, in growing steps. Such a keeper is still low when all of it is gone.
 
-**Fix.** While a keeper is away, the leader's shortage costs no history if its disk has room and the shard's present records alone exceed its quota. Puts are refused either way.
+**Fix.** While a keeper is away, the leader's quota costs no history if the shard's present records alone exceed it. Puts are refused either way.
 Once deletes have brought the records under the quota, history goes as before, so deleting still makes room.
+At first this held only while the disk itself had room, and an independent check showed that 1 MiB under the reserve then cost all history (UA2). Now such a disk costs what it lacks, as it would without a quota.
 
 **Test.** `a_lone_keeper_whose_quota_is_too_small_for_the_records_keeps_the_history`, in the simulator, with the mutant `a-small-quota-costs-history`.
 

@@ -23,12 +23,7 @@ func TestAQuotaThatIsNotAppliedStopsNoPut(t *testing.T) {
 	for _, machines := range [][]string{allKeepers, {"acceptor-1", "acceptor-3", "acceptor-5"}} {
 		// A node that has stored no configuration yet has only its file to go by.
 		for _, name := range machines {
-			if !d.within(cluster.Patience, func() bool {
-				stored, _ := os.ReadFile(d.folder(name, "data/"+name+"/directory"))
-				return strings.Contains(string(stored), "[[node]]")
-			}) {
-				t.Fatalf("%s has stored no configuration", name)
-			}
+			d.awaitStoredConfiguration(name)
 		}
 		d.kill(machines...)
 		for _, name := range machines {
@@ -73,6 +68,32 @@ func putAtEmptyKeepers(t *testing.T, edit string) {
 	var err error
 	if !d.within(cluster.Patience, func() bool { err = d.put(client, "any", ""); return err == nil }) {
 		t.Fatalf("a limit that was never committed stops puts: %v", err)
+	}
+}
+
+// UA1: the keeper's disk knows an earlier version than its file, which is of the committed one.
+func TestAReserveThatIsNotAppliedStopsNoKeeperThatMissedAnApply(t *testing.T) {
+	t.Parallel()
+	const first, later, late = `history_age = "1h"`, `history_age = "2h"`, "keeper-3"
+	d := deploy(t, deploymentOptions{tuning: first})
+	d.awaitStoredConfiguration(late)
+	d.kill(late)
+	d.edit(func(text string) string { return strings.Replace(text, first, later, 1) })
+	d.must("apply", "--yes")
+	d.copy(d.config(), d.folder(late, "cluster.toml"))
+	d.editFile(d.folder(late, "cluster.toml"), func(text string) string {
+		return strings.Replace(text, later, later+"\nreserve_bytes = '100TB'", 1)
+	})
+	d.start(late)
+	d.awaitHealthy()
+}
+
+func (d *deployment) awaitStoredConfiguration(name string) {
+	if !d.within(cluster.Patience, func() bool {
+		stored, _ := os.ReadFile(d.folder(name, "data/"+name+"/directory"))
+		return strings.Contains(string(stored), "[[node]]")
+	}) {
+		d.Fatalf("%s has stored no configuration", name)
 	}
 }
 

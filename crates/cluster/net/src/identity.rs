@@ -118,6 +118,12 @@ impl Identity {
         tuning
     }
 
+    /// That of [`Self::tuning`], once it has heard of the version of the file that it started with.
+    pub fn confirmed_reserve_bytes(&self) -> Option<u64> {
+        let is_heard = self.view().committed()?.version >= self.at_start.version;
+        is_heard.then(|| self.tuning().reserve_bytes)
+    }
+
     /// The file that [`Self::tuning`] comes from.
     pub fn tuned_by(&self) -> Arc<Cluster> {
         let view = self.view();

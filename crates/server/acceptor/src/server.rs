@@ -178,8 +178,8 @@ impl Host {
         loop {
             let view = views.borrow_and_update().clone();
             self.account.raise_quota(self.identity.tuning().quota_bytes);
-            if view.committed().is_some() {
-                self.account.settle_reserve(self.identity.tuning().reserve_bytes);
+            if let Some(bytes) = self.identity.confirmed_reserve_bytes() {
+                self.account.settle_reserve(bytes);
             }
             self.account.note_committed_limits(self.identity.committed_limits());
             for (&shard, server) in &*self.servers.lock() {

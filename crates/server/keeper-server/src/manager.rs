@@ -54,8 +54,8 @@ impl ShardFactory {
         let mut views = self.host.identity().views();
         loop {
             self.account.raise_quota(self.host.identity().tuning().quota_bytes);
-            if self.host.identity().view().committed().is_some() {
-                self.account.settle_reserve(self.host.identity().tuning().reserve_bytes);
+            if let Some(bytes) = self.host.identity().confirmed_reserve_bytes() {
+                self.account.settle_reserve(bytes);
             }
             self.account.note_committed_limits(self.host.identity().committed_limits());
             views.changed().await.expect("the identity has the sender");

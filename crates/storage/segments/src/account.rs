@@ -61,8 +61,8 @@ impl Account {
         self.largest_quota_bytes.fetch_max(quota_bytes.unwrap_or(u64::MAX), Relaxed);
     }
 
-    /// A node that started empty had only its file to go by, so a smaller reserve counts once it has
-    /// heard of a commit. Later calls change nothing: a new reserve waits for a restart.
+    /// A node that had not heard of its file's version had only that file to go by, so a smaller reserve
+    /// counts once it has. Later calls change nothing: a new reserve waits for a restart.
     pub fn settle_reserve(&self, reserve_bytes: u64) {
         self.ballast.lower_reserve(*self.settled_reserve_bytes.get_or_init(|| reserve_bytes));
     }

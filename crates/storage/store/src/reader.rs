@@ -255,10 +255,15 @@ impl Reader {
         self.shared.space.lock().quota_left_bytes.is_none_or(|left| left < waiting)
     }
 
-    /// Whether its disk has room, and its quota is too small even without so many bytes of history.
-    pub fn outgrows_quota_without(&self, history_bytes: u64) -> bool {
+    /// By how much it is low, if at all. A quota that is too small even without so many bytes of
+    /// history does not count.
+    pub fn curable_short_bytes(&self, history_bytes: u64) -> Option<u64> {
         let present_bytes = self.usage().live_bytes.saturating_sub(history_bytes);
-        self.shared.space.lock().sole_quota_bytes.is_some_and(|quota| present_bytes > quota)
+        let space = *self.shared.space.lock();
+        if present_bytes > space.quota_bytes {
+            return space.disk_short_bytes;
+        }
+        space.is_low.then_some(space.short_bytes)
     }
 
     /// Whether it should be given no more entries or values, for lack of space. What it has been

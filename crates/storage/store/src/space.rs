@@ -46,8 +46,9 @@ pub(crate) struct Space {
     pub last_bytes: u64,
     pub is_low: bool,
     pub short_bytes: u64,
-    /// The quota, if the disk itself has room.
-    pub sole_quota_bytes: Option<u64>,
+    pub quota_bytes: u64,
+    /// What would be short without the quota. None if it would then not be low.
+    pub disk_short_bytes: Option<u64>,
     /// What is left of the quota and the reserve together. None beyond them.
     pub quota_left_bytes: Option<u64>,
     pub room: Room,
@@ -92,7 +93,8 @@ impl Space {
             last_bytes: free_bytes.saturating_sub(reserve / 16),
             is_low: is_low(reserve, quota),
             short_bytes: short_bytes(reserve, quota),
-            sole_quota_bytes: (!is_low(reserve, u64::MAX)).then_some(quota),
+            quota_bytes: quota,
+            disk_short_bytes: is_low(reserve, u64::MAX).then(|| short_bytes(reserve, u64::MAX)),
             quota_left_bytes: quota.saturating_add(reserve).checked_sub(used),
             is_any_passing: total.is_passing,
             neighbours_bytes: 0,

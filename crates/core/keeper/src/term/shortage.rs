@@ -96,9 +96,12 @@ impl Shortage {
         let is_borrowed = is_of_pass && !room.and(usage.room).is_critical;
 
         let is_all_low = every_keeper_is_low(leader, cx);
-        let is_own = is_keeper_low(cx)
-            && (is_all_low || !cx.log.reader().outgrows_quota_without(standing.history_bytes));
-        let counts = (leader.is_low_as_committed() || is_own)
+        let own_bytes = match () {
+            () if !is_keeper_low(cx) => None,
+            () if is_all_low => Some(usage.short_bytes),
+            () => cx.log.reader().curable_short_bytes(standing.history_bytes),
+        };
+        let counts = (leader.is_low_as_committed() || own_bytes.is_some())
             && !(is_borrowed && lasted < WAIT_FOR_PASS_MAX);
         let is_hopeless = counts
             && !(is_gaining || is_of_pass)
@@ -109,7 +112,7 @@ impl Shortage {
             && (!forfeit.is_begun() || forfeit.is_dropped() && gains.are_over(standing, cx))
         {
             let own_part = usage.log_bytes as f64 / disk_bytes(&usage).max(1) as f64;
-            forfeit.take_step(short_bytes(leader, &usage, is_own, cx), own_part, standing);
+            forfeit.take_step(short_bytes(leader, own_bytes.unwrap_or(0), cx), own_part, standing);
         }
         Verdict {
             is_low: true,
@@ -169,14 +172,13 @@ fn disk_bytes(usage: &Usage) -> u64 {
 
 /// The least that the disks lack, in bytes of records. An acceptor's room ends a quarter of the
 /// reserve before its disk does.
-fn short_bytes(leader: &Leader, usage: &Usage, is_own: bool, cx: &Context) -> u64 {
+fn short_bytes(leader: &Leader, own_bytes: u64, cx: &Context) -> u64 {
     let (room, reserve_bytes) = (leader.room(), cx.settings.store.reserve_bytes());
     let shares_bytes = match () {
         () if !leader.is_low_as_committed() => 0,
         () if room.is_critical => reserve_bytes / 2,
         () => (reserve_bytes - reserve_bytes / 4).saturating_sub(room.bytes),
     };
-    let own_bytes = if is_own { usage.short_bytes } else { 0 };
     own_bytes.max(shares_bytes.saturating_mul(cx.settings.dealer.batch_to_share_ratio()))
 }
 

@@ -139,6 +139,12 @@ fn a_lone_keeper_whose_quota_is_too_small_for_the_records_keeps_the_history() {
         story.require("the keeper to be low", is_low);
         story.wait(100_000 * MS);
         assert_eq!(story.oldest_revision(), oldest, "the history is gone");
+        // UA2: a disk that is low as well costs only what it lacks.
+        let revision = story.world.cx.oracle.history.latest().revision();
+        story.leave_room(Small::Keepers, RESERVE_BYTES - 1000);
+        story.wait(80_000 * MS);
+        assert!((oldest + 1..revision).contains(&story.oldest_revision()), "none or all is gone");
+        story.leave_room(Small::Keepers, 1 << 20);
         // Deleting still makes room.
         story.delete(1..50);
         story.wait(60_000 * MS);

@@ -6,6 +6,6 @@
 
 **Cause.** A backup reads the last hundred revisions again for its landmark. A watch may begin at the end of the leap that `recover` made, but that revision has no change.
 
-**Fix.** Above the least end of a leap, that reading first checks that the revision before its start is kept.
+**Fix.** A backup's watch that begins there is answered as compacted. A first fix passed over the compacted revision in every restored or recovered cluster. An independent check showed that this left them BK21 (TZ3), and cost them a difference (TZ4).
 
-**Test.** `TestABackupBeginsNinetyNineRevisionsAfterARecovery`. **Cost.** One more read for each check of a landmark, in clusters that were restored or recovered.
+**Test.** `TestABackupBeginsNinetyNineRevisionsAfterARecovery`. **Cost.** None.

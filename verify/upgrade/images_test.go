@@ -21,6 +21,14 @@ func TestAnOldClusterIsNotTrustedJustAtACompactedDelete(t *testing.T) {
 	backUpTwoHistories(t, 0, clientv3.OpDelete("ward/1/spare"))
 }
 
+// TZ3
+func TestARecoveredClusterIsNotTrustedJustAtItsCompactedRevision(t *testing.T) {
+	c := unpack(t, "testdata/695f1ae6/features.tar.xz")
+	c.recover(Acceptors...)
+	c.End(syscall.SIGTERM, Nodes...)
+	c.backUpTwoHistories(0)
+}
+
 // TR1
 func TestACompactAtTheLastRevisionCostsAnOldClustersBackupNothing(t *testing.T) {
 	c := unpack(t, "testdata/695f1ae6/features.tar.xz")
@@ -40,8 +48,11 @@ func TestACompactAtTheLastRevisionCostsAnOldClustersBackupNothing(t *testing.T) 
 
 // Both histories do `besides` in the revision in which they part.
 func backUpTwoHistories(t *testing.T, laterPuts int, besides ...clientv3.Op) {
+	unpack(t, "testdata/695f1ae6/features.tar.xz").backUpTwoHistories(laterPuts, besides...)
+}
+
+func (c *trial) backUpTwoHistories(laterPuts int, besides ...clientv3.Op) {
 	const key = "ward/1/dose"
-	c := unpack(t, "testdata/695f1ae6/features.tar.xz")
 	live := func(value string, then func(client *clientv3.Client, revision int64)) {
 		c.serve(Nodes...)
 		client, err := c.Client("client", Keepers...)
@@ -77,7 +88,7 @@ func backUpTwoHistories(t *testing.T, laterPuts int, besides ...clientv3.Op) {
 		c.must(err)
 		c.must(c.Administer(append([]string{"restore", "--yes", "--prefix=ward/1/"}, c.Backup("--from")...)...))
 		if value := string(c.do(client, clientv3.OpGet(key)).Get().Kvs[0].Value); value != "kept" {
-			t.Errorf("the backup has the value %q", value)
+			c.Errorf("the backup has the value %q", value)
 		}
 	})
 }

@@ -13,7 +13,6 @@ use futures_util::{Stream, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::changes::Batch;
 use crate::{KeyValue, Source, bytes_of, changes_a_record, is_compacted};
 
 /// It has the last revision, and earlier ones within these bounds.
@@ -135,7 +134,7 @@ impl Source {
             let is_reached = self.revision().await? >= last;
             is_reached.then_some(()).ok_or(OtherHistory(last))?;
             while after < last {
-                match self.kept_span(after, last).await {
+                match self.span(after, last, BYTES_MAX).await {
                     // A shard still shows the compacted revision itself, unless that has a delete.
                     Err(error) if is_compacted(&error) => {
                         after = (self.oldest_revision().await? - 1).max(after + 1)
@@ -147,14 +146,6 @@ impl Source {
                 }
             }
         }
-    }
-
-    async fn kept_span(&self, after: i64, last: i64) -> Result<Vec<Batch>> {
-        // A watch may also begin at the end of a leap that `recover` made, which has no change.
-        if last >= records::LEAP_END_MIN {
-            self.check_kept(after).await?;
-        }
-        self.span(after, last, BYTES_MAX).await
     }
 }
 

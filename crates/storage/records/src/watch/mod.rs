@@ -356,7 +356,8 @@ fn first_revision(
     if let Some(leap) =
         crate::salvage::leaps(view, counters)?.pop().filter(|it| it.end >= compacted)
     {
-        return Ok(leap.end);
+        // That revision has no change, and a backup must be shown each one that it asks for.
+        return Ok(leap.end + i64::from(is_backup(watch)));
     }
     if watch.start_revision > compacted || swept.revision < compacted {
         return Ok(compacted);

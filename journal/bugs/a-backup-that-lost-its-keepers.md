@@ -20,3 +20,7 @@ It now reads its file again only once that has a later version. Test: `an_edit_o
 Keepers take a new `client` address only when they are restarted. Until then the follower dialled only the new ones, and stored nothing. That was a lead from reading, and an independent check showed it too.
 It now leaves the old addresses only once as many of each shard's keepers answer at the new ones. A first fix left them for a single keeper, and stood still if that one died (TZ1). Test: `TestABackupStaysWithKeepersThatHaveNotTakenTheirNewAddresses`.
 A run that begins in that time, or begins again after an outage, has only the new addresses, and says that they do not answer.
+
+## What is still open
+
+A follower dials only old addresses or only new ones. If one shard's keepers have all taken new ones and none of another's has, it stands still until one does (TZ2). Dialling both was not built: each dead address would delay it every ten seconds, for good.

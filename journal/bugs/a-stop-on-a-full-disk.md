@@ -1,4 +1,4 @@
-# SIGTERM on full disks dropped reads from the audit trail (TX1)
+# SIGTERM on full disks dropped reads from the audit trail (TX1, UB1)
 
 **Who found it.** An independent check of the operator's tools.
 
@@ -6,7 +6,7 @@
 
 **Cause.** The keeper gave up [its file of unstored calls](reads-that-a-crash-dropped.md) once the disk refused it, also at its stop. A start on a full disk even deleted the file that the last run had left.
 
-**Fix.** A stop writes the file into room from the ballast. A file that cannot be brought up to date stays, since a search now drops what is stored twice from it.
+**Fix.** A stop writes the file into room from the ballast, and takes one of its spare inodes, which a second check found missing (UB1; shown only on real processes). A file that cannot be brought up to date stays, since a search now drops what is stored twice from it.
 
 **Tests.** `TestAKeeperThatIsStoppedOnAFullDiskKeepsItsReads`, `the_last_runs_calls_stay_while_the_disk_refuses_a_new_file`.
 

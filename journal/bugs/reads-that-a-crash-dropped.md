@@ -26,7 +26,12 @@ A page's id is now a hash of its oldest sheet's number and first event, which th
 To drop equal lines was rejected, since two reads in one millisecond can be equal. So was binding the file to the boot id, which would trade lines that are doubled for lines that are lost.
 The whole page is the older, so a search reads it first, or within the 500,000 lines that it sorts. Test: `TestAnImageOfAKeepersDiskListsNoReadTwice`.
 
+An independent check read that a page from the file could hide other clients' calls, if it was laid out otherwise than the stored one. So each sheet from the file now has a page of its own, and only a page that has that whole sheet outranks it.
+
 ## What is still open
+
+A page's id names only its oldest sheet. So an image or a power cut can still double the calls in its others: of a client's second certificate, past 256 KiB, or of small clients that share a page before `upgrade`.
+`a_stored_page_outranks_each_of_its_sheets_from_an_image` is expected to fail.
 
 The file is not synced, and goes with its disk. `TestAReadIsInTheTrailThoughItsKeeperLosesItsDisk` is expected to fail.
 

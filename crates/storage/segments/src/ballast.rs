@@ -107,6 +107,11 @@ impl Ballast {
         }
     }
 
+    /// Moves one of the node's spare empty files to `path`, if it has one and nothing is there.
+    pub fn give_inode(&self, path: &Path) {
+        self.inodes.give(path);
+    }
+
     /// Holds again up to `freed_bytes` that the node has just freed, if it lacks them.
     pub fn take_back(&self, freed_bytes: u64) {
         let path = self.path.lock();

@@ -145,3 +145,29 @@ pub fn client_of(page: &[u8]) -> Option<&str> {
 pub fn digest_of(bytes: &[u8]) -> Digest {
     digest(&SHA256, bytes).as_ref().try_into().expect("256 bits")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Outcome, Recorder};
+
+    /// Of one client with so many certificates. Each adopted sheet has a page of its own.
+    fn are_adopted_sheets_outranked(certificates: u64) -> bool {
+        let recorder = Recorder::default();
+        for key_id in 0..certificates {
+            recorder.book(Who { client: "ward".into(), key_id }).note("Range", Outcome::Ok);
+        }
+        let sheets = Page::lay_out(recorder.take(0), true).remove(0);
+        let whole = Page::id_of("keeper", &sheets, false);
+        let mut adopted = sheets.chunks(1).map(|it| Page::id_of("keeper", it, true));
+        adopted.all(|it| it >> u32::BITS == whole >> u32::BITS && it < whole)
+    }
+
+    /// Open bug TR4.
+    #[test]
+    #[should_panic(expected = "is listed twice")]
+    fn a_stored_page_outranks_each_of_its_sheets_from_an_image() {
+        assert!(are_adopted_sheets_outranked(1));
+        assert!(are_adopted_sheets_outranked(2), "the second certificate's call is listed twice");
+    }
+}

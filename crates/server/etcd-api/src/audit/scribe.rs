@@ -220,7 +220,12 @@ async fn gather(recorder: &Recorder, taken_bytes: usize, empty_at: &mut Instant)
 async fn lay_out(host: &Host, spool: &Spool, sheets: Vec<Sheet>, are_adopted: bool) -> Pages {
     let is_upgraded = config::is_upgraded(host.identity().view().protocol());
     let (mut pages, mut last_note) = (Pages::new(), 0);
-    for sheets in Page::lay_out(sheets, is_upgraded) {
+    let laid_out = match are_adopted {
+        // Then only a page that has all of a sheet can outrank it.
+        true => sheets.into_iter().map(|it| vec![it]).collect(),
+        false => Page::lay_out(sheets, is_upgraded),
+    };
+    for sheets in laid_out {
         let page = Page::id_of(&host.identity().node().name, &sheets, are_adopted);
         let numbers = sheets.iter().map(|it| it.number).collect();
         last_note = host.recorder().notes().add(|_| Note::Sent { page, sheets: numbers });

@@ -181,6 +181,7 @@ impl Writer {
         let (ballast, writer) = (account.ballast(), RefCell::new(self));
         if bytes <= ballast.bytes() / 2 {
             ballast.make_room(bytes, 0);
+            ballast.give_inode(&writer.borrow().folder.join(UNFINISHED));
             if ballast.spend_on(|| writer.borrow_mut().write_anew()).is_err() {
                 writer.borrow_mut().give_up_file();
             }

@@ -33,6 +33,8 @@ pub(crate) struct Queue {
     bytes: usize,
     /// The writes before this have been spared by [`Queue::take_excess`].
     judged_to: Option<RequestId>,
+    /// The same for [`Queue::take_overdue`].
+    spared_to: Option<RequestId>,
 }
 
 #[derive(Default)]
@@ -83,6 +85,26 @@ impl Queue {
             }
         }
         None
+    }
+
+    /// Removes a write that had arrived `by` then, unless its connection [is modest](Self::is_modest).
+    pub fn take_overdue(&mut self, by: Duration) -> Option<Waiting> {
+        for (&id, (_, it)) in self.writes.range(self.spared_to.unwrap_or(RequestId(0))..) {
+            self.spared_to = Some(id);
+            if it.arrived_at > by {
+                break;
+            } else if !self.is_modest(it) {
+                return Some(self.remove(id));
+            }
+        }
+        None
+    }
+
+    /// Whether its connection has only a few records here, and under a quarter of an equal share.
+    fn is_modest(&self, waiting: &Waiting) -> bool {
+        let connections = &self.lines[&waiting.client].connections;
+        let bytes = connections[&waiting.connection].bytes;
+        is_small(bytes) && bytes * 4 < self.bytes / self.lines.len() / connections.len()
     }
 
     pub fn oldest(&self) -> Option<&Waiting> {
@@ -256,6 +278,21 @@ mod tests {
             assert!(passed_bytes < 512 << 10, "at write {id}");
             add(&mut queue, id, 0, bytes);
         }
+    }
+
+    /// K195
+    #[test]
+    fn a_modest_connection_is_spared_only_beside_a_greedy_one() {
+        let mut queue = Queue::default();
+        add(&mut queue, 0, 1, 99);
+        (1..9).for_each(|id| add(&mut queue, id, 0, 16 << 10));
+        while queue.take_overdue(Duration::ZERO).is_some() {}
+        assert_eq!((queue.len(), queue.oldest().map(|it| it.connection)), (1, Some(1)));
+
+        let mut equals = Queue::default();
+        (0..9).for_each(|it| add(&mut equals, it.into(), it, 99));
+        while equals.take_overdue(Duration::ZERO).is_some() {}
+        assert_eq!(equals.len(), 0);
     }
 
     #[test]

@@ -368,7 +368,8 @@ impl Writes {
     }
 
     /// What does not drain is refused while the answer can still be "not done", and the rest has
-    /// time to commit. The backlog of an election gets longer.
+    /// time to commit. The backlog of an election gets longer, and so does a modest connection,
+    /// which waits for credit that a greedy one has spent.
     fn refuse_excess(&mut self, tuning: &Tuning, now: Duration, out: &mut Outbox) {
         let (timeout, unsent_before) = (tuning.request_timeout, self.unsent.bytes());
         self.latest.overload.observe(
@@ -376,10 +377,13 @@ impl Writes {
             tuning,
             now,
         );
+        self.refuse_unsent_due(now + timeout / 2, Refusal::Busy, out);
         if now - self.latest.absent_at < timeout / 4 {
-            return self.refuse_unsent_due(now + timeout / 2, Refusal::Busy, out);
+            return;
         }
-        self.refuse_unsent_due(now + timeout * 3 / 4, Refusal::Busy, out);
+        while let Some(overdue) = self.unsent.take_overdue(now - timeout / 4) {
+            self.answer(overdue, Err(Refusal::Busy), out);
+        }
         while self.latest.overload.is_present()
             && let Some(excess) =
                 self.unsent.take_excess(now - timeout / 32, self.latest.credit.bytes())

@@ -14,6 +14,7 @@ All on one machine of 32 cores with a load of 100 to 300, so they say nothing of
 | 4 | 143 | 1 | 1,275 | 11,266,502 |
 
 `stuck-shard/0` failed as it did [before](promise-check-9.md#why-stuck-shard0-failed-twice), which is K183. A shard with a quorum gave 196 answers in a row beside the flood, and the round's 90 s ran out. The load was about 250.
+On 3ce4d0e7 it passed its one further run, as did the rounds of backups, erasure and the audit trail with four shards.
 
 ## Every mutant
 
@@ -38,7 +39,7 @@ The others did not run again, though the fixes change the course of every seed.
 | `--liars 1 --terms 3` | Nothing broken |
 | `--restores 1 --terms 1 --repairs 1 --restarts 1 --lone-terms 1` | Only [the known wait](bugs/a-wiped-latecomer.md#the-cost-as-the-model-sees-it), K137 |
 
-`--liars 1 --restarts 1 --aided` was stopped unfinished, and the long searches with seven acceptors were not reached.
+`--liars 1 --restarts 1 --aided` was stopped unfinished. With seven acceptors, on 3ce4d0e7, `--liars 2` (978,818 states) and `--aided --lone-terms 1` (2,829,542) broke nothing. The longer searches with seven were not reached.
 
 ## Seeds
 
@@ -49,5 +50,6 @@ In batches of 1,000, in turn with no flags, liars, moves, both, ids, and liars w
 | 542e491c | 3,000,000 | 23,000 | |
 | 15f14584 | 4,000,000 | 11,000 | 4009847, which showed [a bug that a fix had caused](bugs/a-liar-paused-a-redeal.md) |
 | ba39ba2d | 5,000,000 | 8,000 | |
+| 3ce4d0e7 | 6,000,000 | 23,000 | |
 
 They had only the time that other work left.

@@ -33,17 +33,30 @@ func upgraded(script func(*run)) func(*run) {
 		}
 		r.mustGiveBack("O10", r.keepers(), "after the upgrade")
 		r.settle()
-		output, ok := r.command(60, "upgrade")
-		if !r.judge("O10", ok, "upgrade: %.300s", output) {
-			panic(abandoned{})
+		if strings.HasPrefix(shell("%s --version", options.earlier), "blindlog 0.1.0") {
+			r.goBackInVain(r.keepers().any(), r.acceptors().any())
 		}
-		r.settle() // A node that has not heard of it is out of service.
-		r.goBackInVain(r.keepers().any(), r.acceptors().any())
-		script(r)
+		if random.IntN(2) == 0 {
+			r.finishUpgrade()
+			script(r)
+		} else if script(r); !r.mayNotServe {
+			r.settle()
+			r.finishUpgrade()
+		}
 	}
 }
 
-// goBackInVain starts the earlier release on folders of a cluster that has taken the last step of its upgrade.
+// finishUpgrade takes the last step. Until then, a node may go back to 0.2.0 or a later release.
+func (r *run) finishUpgrade() {
+	output, ok := r.command(60, "upgrade")
+	if !r.judge("O10", ok, "upgrade: %.300s", output) {
+		panic(abandoned{})
+	}
+	r.settle() // A node that has not heard of it is out of service.
+	r.goBackInVain(r.keepers().any(), r.acceptors().any())
+}
+
+// goBackInVain starts the earlier release on folders that it must refuse.
 func (r *run) goBackInVain(ns ...*node) {
 	r.kill(ns...)
 	for _, n := range ns {

@@ -135,6 +135,8 @@ func TestAWatchBesideStalledCallsGetsEveryEventInSmallPages(t *testing.T) {
 	c := cluster.ForTest(t, cluster.Options{SpareKeeper: true})
 	writer, value := connect(t, c, c.Keepers()[0]), strings.Repeat("v", 8<<10)
 	const revisions, each = 60, 3
+	// Every half second, 60 of their pages are given up for the next. So the room stays used up for over 6 s.
+	const watches = 100
 	for i := range revisions {
 		var puts []clientv3.Op
 		for j := range each {
@@ -148,13 +150,13 @@ func TestAWatchBesideStalledCallsGetsEveryEventInSmallPages(t *testing.T) {
 		ctx, stop := context.WithTimeout(t.Context(), 15*time.Second) // Before any stalled call is reset.
 		defer stop()
 		for range 8 {
-			call, err := pb.NewWatchClient(client.ActiveConnection()).Watch(t.Context())
+			call, err := pb.NewWatchClient(client.ActiveConnection()).Watch(ctx)
 			must(t, err)
-			for range 40 {
+			for range watches {
 				must(t, call.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
 					Key: []byte(scan)}}}))
 			}
-			for range 40 {
+			for range watches {
 				_, err := call.Recv()
 				must(t, err)
 			}
@@ -175,6 +177,7 @@ func TestAWatchBesideStalledCallsGetsEveryEventInSmallPages(t *testing.T) {
 				next++
 			}
 		}
+		stop()
 		t.Logf("%v sent %d pages", keeper, pages)
 		// A small page ends once it is past 32 KiB, so it has two of these revisions.
 		if pages < revisions/3 {

@@ -56,3 +56,5 @@ Independent checks ended their reports with leads that they had no time for. The
 | A JSON watch that always has events ready outlives its `Grpc-Timeout` | Reproduced in a test of the gateway, and [fixed](bugs/json-ignored-its-timeout.md#a-busy-stream-still-outlived-it). |
 | In the Node example, `keepaliveOnce` retries a failed grant's stored error | Reproduced, and [fixed](bugs/node-renewals-that-missed-their-tries.md). |
 | There, leases from `namespace()` miss the retry | Reproduced, and [fixed](bugs/node-renewals-that-missed-their-tries.md). |
+| A leased key outlives a Revoke that was cut short before `upgrade` | Reproduced. Such a Revoke goes in 0.2.0's way, which stores no task for the leaders. The keys stayed past the upgrade, and all went when their TTL was up, as E11 allows. The manual now says so. |
+| A Lock at a keeper that missed the upgrade goes without claims | True by reading. [No wrong answer showed](bugs/a-keeper-that-missed-the-upgrade.md) in 100 Locks with repeats and rivals. |

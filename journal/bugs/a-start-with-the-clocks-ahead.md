@@ -20,6 +20,7 @@ This widens [OP11](clock-ahead.md#what-is-still-open), which took a wrong clock 
 
 **Fix.** With each reading, the clock's row now holds the boot id and the boot clock of the machine that took it. A new leader that has heard of no run compares them with its own.
 Under the same boot id the difference has surely passed, so that much of a leap ages the history. Three steps are taken off, since versions can be that much younger than the reading.
+Two seconds are given back for rounding. Without them those three steps could become a gap, as an independent check showed (TZ5): `an_outage_counts_in_full_though_the_uptime_is_rounded_down`.
 It is only a lower bound on a leap that the wall clock shows too, so neither clock alone expires anything. A leader of 0.2.0 drops the field with its next reading.
 
 **Rejected.** A file in which each keeper notes when it last heard a leader. One that had been down for longer than the others would vouch for time in which they served, and a wrong clock would then erase history again.

@@ -31,6 +31,9 @@ const STEPS_AT_ONCE_MAX: u64 = 2;
 /// A leap that makes up for more than this part of a fall may be the clock being put right.
 const FALL_DIVISOR: u64 = 16;
 
+/// By this much a leap may exceed what the uptime shows of the same outage.
+const ROUNDING_SECONDS: u64 = 2;
+
 /// Further gaps are added to the newest, so the history from between them stays longer.
 const GAPS_MAX: usize = 64;
 
@@ -104,7 +107,7 @@ impl Clock {
     /// behind go on writing for some steps without a new reading.
     fn passed_at_least(&self, tx: &Transaction) -> u64 {
         let passed = self.taken_at.and_then(|then| tx.uptime()?.since(then)).unwrap_or_default();
-        passed.as_secs().saturating_sub(self.at_once_max() + self.step)
+        (passed.as_secs() + ROUNDING_SECONDS).saturating_sub(self.at_once_max() + self.step)
     }
 
     /// Takes note that the date has gone on over `dates` at once, of which so much was `seen`.

@@ -185,6 +185,18 @@ fn an_outage_counts_on_the_machine_that_led() {
     assert_an_outage_counts(1);
 }
 
+/// TZ5. Both clocks are read in whole seconds.
+#[test]
+fn an_outage_counts_in_full_though_the_uptime_is_rounded_down() {
+    set_uptime(1, 7);
+    let mut rig = Rig::new(Retention { age: 60 * MINUTE, ..FOREVER });
+    rig.write_all([put("k", "secret"), delete("k", "")]);
+    rig.now += 61 * MINUTE + Duration::from_secs(1);
+    set_uptime(1, 7 + 61);
+    rig.settle();
+    assert_eq!(rig.value_at("k", 2), Err(Rejection::Compacted));
+}
+
 /// Open bug OP11.
 #[test]
 #[should_panic(expected = "the outage did not count")]

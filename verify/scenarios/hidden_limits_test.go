@@ -2,12 +2,15 @@ package scenarios
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"blindlog/verify/cluster"
 	"blindlog/verify/load"
@@ -20,12 +23,12 @@ func TestReadsGoOnWhenBtrfsWithASnapshotIsFull(t *testing.T) { readOnFullBtrfs(t
 func TestReadsGoOnWhenBtrfsWithoutASnapshotIsFull(t *testing.T) { readOnFullBtrfs(t, false) }
 
 // Open bug A17. Like a user's quota, that of btrfs refuses writes with EDQUOT while statvfs shows room.
-func TestReadsGoOnAtAQuotaOfTheFileSystem(t *testing.T) { readAtAQuota(t, "1GiB") }
+func TestReadsGoOnAtAQuotaOfTheFileSystem(t *testing.T) { readAtAQuota(t, false) }
 
-func TestReadsGoOnAtAQuotaBelowThatOfTheFileSystem(t *testing.T) { readAtAQuota(t, "8MiB") }
+func TestReadsGoOnAtAQuotaBelowThatOfTheFileSystem(t *testing.T) { readAtAQuota(t, true) }
 
 func readOnFullBtrfs(test *testing.T, hasSnapshot bool) {
-	readAtALimit(test, map[string]any{"reserve_bytes": "64MiB"}, func(t *trial.Trial, victims cluster.Nodes) {
+	readAtALimit(test, !hasSnapshot, map[string]any{"reserve_bytes": "64MiB"}, func(t *trial.Trial, victims cluster.Nodes) {
 		victims.Freeze()
 		defer victims.Thaw()
 		for _, node := range victims {
@@ -38,8 +41,12 @@ func readOnFullBtrfs(test *testing.T, hasSnapshot bool) {
 	})
 }
 
-func readAtAQuota(t *testing.T, ownQuota string) {
-	readAtALimit(t, map[string]any{"reserve_bytes": "16MiB", "quota_bytes": ownQuota}, func(t *trial.Trial, victims cluster.Nodes) {
+func readAtAQuota(t *testing.T, hasOwnQuota bool) {
+	tuning := map[string]any{"reserve_bytes": "16MiB", "quota_bytes": "1GiB"}
+	if hasOwnQuota {
+		tuning["quota_bytes"] = "8MiB"
+	}
+	readAtALimit(t, hasOwnQuota, tuning, func(t *trial.Trial, victims cluster.Nodes) {
 		for _, node := range victims {
 			disk := diskUnder(t, node)
 			btrfs(t, "quota", "enable", disk)
@@ -47,7 +54,9 @@ func readAtAQuota(t *testing.T, ownQuota string) {
 			btrfs(t, "qgroup", "limit", "32M", disk)
 		}
 		client := t.ClientOf(t.Leader())
-		for n, err := 0, error(nil); err == nil; n++ {
+		// Only its own quota has a node refuse puts. At the other they time out.
+		for n, err := 0, error(nil); err == nil || hasOwnQuota && !errors.Is(err, rpctypes.ErrNoSpace); n++ {
+			t.Require(n < 200, "the disks did not fill up: %v", err)
 			ctx, cancel := context.WithTimeout(context.Background(), 4*time.Second)
 			_, err = client.Put(ctx, fmt.Sprint(t.Partitions[0], "bulk/", n), strings.Repeat("v", 512<<10))
 			cancel()
@@ -56,7 +65,7 @@ func readAtAQuota(t *testing.T, ownQuota string) {
 }
 
 // readAtALimit has three acceptors' disks filled, and then restarts them and the leader.
-func readAtALimit(t *testing.T, tuning map[string]any, fill func(t *trial.Trial, victims cluster.Nodes)) {
+func readAtALimit(t *testing.T, isControl bool, tuning map[string]any, fill func(t *trial.Trial, victims cluster.Nodes)) {
 	disks := mountImages(t, "btrfs", 3)
 	run(t, trial.Options{Sharing: "shamir", Tuning: tuning, Load: load.Light}, func(t *trial.Trial) {
 		victims := t.Pick(3, t.Acceptors())
@@ -68,7 +77,11 @@ func readAtALimit(t *testing.T, tuning map[string]any, fill func(t *trial.Trial,
 		fill(t, victims)
 		t.Inflict(trial.Kill, victims.And(leader))
 		t.Revive(victims.And(leader))
-		ctx, cancel := context.WithTimeout(context.Background(), 15*time.Second)
+		patience := 15 * time.Second
+		if isControl {
+			patience = cluster.Patience
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), patience)
 		defer cancel()
 		t.Eventually(func() error {
 			_, err := t.ClientOf(leader).Get(ctx, key)

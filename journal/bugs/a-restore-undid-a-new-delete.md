@@ -26,7 +26,7 @@ and names the revision that it has heard of. If a Compact overtakes that, it cat
 ## With frequent Compacts (TR5)
 
 An independent check found that a client which compacts at the newest revision ten times a second overtook every try of a large transaction, so the restore stopped unfinished.
-A transaction that keeps being overtaken is now halved, and the size doubles again after each success. Each part has the same comparisons. Test: `TestFrequentCompactsStopNoRestoreOfAPrefix`.
+A transaction that keeps being overtaken is now halved, and the size doubles again after each success. Each part has the same comparisons. A watch that a Compact overtakes at its start is begun again. Test: `TestFrequentCompactsStopNoRestoreOfAPrefix`.
 
 ## What is still open
 

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -70,7 +71,10 @@ func TestLeasedRecordsAreBackedUpOfAClusterWithNoFreeByte(t *testing.T) {
 			return err
 		})
 		defer hog(t, victims, 0)()
+		// It gives up two notes and a flush, in about 30 s. A call that waits for the log takes two minutes.
+		began := time.Now()
 		commandSays(t, "up to date", backup...)
+		t.Require(time.Since(began) < cluster.Patience, "the backup waits for the log")
 	})
 }
 

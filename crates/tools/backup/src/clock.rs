@@ -265,6 +265,14 @@ mod tests {
         clock.lead_of_end().map_or(0, |it| (it + DAY / 2).as_secs() / DAY.as_secs())
     }
 
+    #[test]
+    fn this_machines_uptime_shows_it_without_any_keepers_age() {
+        let clock = Clock::default();
+        clock.note("a", Time::now(), Instant::now());
+        clock.note_end(Some((Time::now() + DAY, Uptime::now().unwrap())), &Ages::new());
+        assert!(clock.lead_of_end().is_some());
+    }
+
     /// TO3
     #[test]
     fn an_end_that_was_ahead_shows_after_a_reboot() {

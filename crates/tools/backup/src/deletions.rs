@@ -5,15 +5,21 @@
 
 use std::collections::HashSet;
 use std::pin::pin;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use tokio::sync::watch;
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 use transfer::{Source, is_compacted};
 
 use crate::selection::{Fingerprint, fingerprint};
+
+const BEGINNINGS_MAX: usize = 100;
+/// A watch that works is heard of much sooner.
+const BEGINNING_TIME: Duration = Duration::from_secs(5);
 
 /// Of one shard, under one prefix.
 pub struct Deletions {
@@ -28,7 +34,20 @@ struct Heard {
 }
 
 impl Deletions {
+    /// A Compact may overtake the watch before it is made. It then begins at a later revision.
     pub async fn from_now(source: Source, prefix: Bytes) -> Result<Self> {
+        for _ in 1..BEGINNINGS_MAX {
+            let mut begun = Self::begin(source.clone(), prefix.clone()).await?;
+            let has_ended =
+                matches!(timeout(BEGINNING_TIME, begun.heard.changed()).await, Ok(Err(_)));
+            if !has_ended {
+                return Ok(begun);
+            }
+        }
+        Self::begin(source, prefix).await
+    }
+
+    async fn begin(source: Source, prefix: Bytes) -> Result<Self> {
         let revision = source.revision().await?;
         let deletes = source.clone().deletes_under(prefix, revision);
         let (news, heard) = watch::channel(Heard { keys: HashSet::new(), revision });

@@ -409,36 +409,30 @@ fn a_leader_that_is_short_of_votes_is_replaced() {
 
 #[test]
 fn a_leader_whose_fifth_acceptor_is_full_is_replaced() {
-    let (mut story, [leader, ..]) = with_an_archive();
-    story.world.cx.oracle.history.may_lack_space = true;
-    story.world.machine(acceptor(5)).0.fill_disk(7000);
-    story.put(0);
-    let lost = [acceptor(6), acceptor(7)];
-    story.part_until(Node::Keeper(leader), &lost, NEVER);
-    // What it frees is taken too. Up to half of its reserve of 8,000 counts as free while it copies a file.
-    for _ in 0..40 {
-        story.wait(SECOND / 10);
-        story.world.machine(acceptor(5)).0.fill_disk(3900);
-    }
-    assert_ne!(story.leader(), leader);
-    story.require_service_beside(leader, &lost);
+    // Up to half of its reserve of 8,000 counts as free while it copies a file.
+    require_a_new_leader_beside_a_fifth_acceptor_with(3900, with_an_archive().0);
 }
 
-/// It has no values, so no file is copied, and most of its reserve of 8,000 is left.
+/// It has no values, so no file is copied, and most of its reserve is left.
 #[test]
 fn a_leader_whose_fifth_acceptor_is_merely_low_is_replaced() {
     let tuning = Tuning { segment_bytes: 2000, ..Tuning::default() };
     let mut story = calm(tuning, |scenario| scenario.is_only_shard = true);
     story.require_service("the first start");
     story.wait(3 * SECOND);
+    require_a_new_leader_beside_a_fifth_acceptor_with(7000, story);
+}
+
+fn require_a_new_leader_beside_a_fifth_acceptor_with(free_bytes: u64, mut story: Story) {
     let (leader, lost) = (story.leader(), [acceptor(6), acceptor(7)]);
     story.world.cx.oracle.history.may_lack_space = true;
     story.world.machine(acceptor(5)).0.fill_disk(7000);
     story.put(0);
     story.part_until(Node::Keeper(leader), &lost, NEVER);
+    // What it frees is taken too.
     for _ in 0..40 {
         story.wait(SECOND / 10);
-        story.world.machine(acceptor(5)).0.fill_disk(7000);
+        story.world.machine(acceptor(5)).0.fill_disk(free_bytes);
     }
     assert_ne!(story.leader(), leader);
     story.require_service_beside(leader, &lost);

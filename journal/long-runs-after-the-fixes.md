@@ -52,4 +52,4 @@ In batches of 1,000, in turn with no flags, liars, moves, both, ids, and liars w
 | ba39ba2d | 5,000,000 | 8,000 | |
 | 3ce4d0e7 | 6,000,000 | 23,000 | |
 
-They had only the time that other work left.
+They had only the time that other work left. With the last fixes of `keeper`, 1,200 more passed from 6,000,000, and 800 from 7,000,000 once TV1 and TV3 were fixed too.

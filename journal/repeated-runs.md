@@ -41,6 +41,20 @@ The second got 187 and 192 answers in its 90 s, and none was an error. We stoppe
 **K176's margin** is one period of its load. A trace showed that large puts which waited out the cap are served first. The overload then needs 0.63 s of spare credit, and the next large put can come sooner.
 A quicker decay would also end real overloads, so it stays.
 
+## K183: `stuck-shard/0` with four shards
+
+It failed again at 3ce4d0e7, on four cores that compilers shared: a shard gave 94 answers in 78 s. The keeper then reset that client's connection, as it does one that stalls for a second while its own links seem slow. That reset was not traced.
+
+To tell the flood's use of the cores from its waiting in the same connection, we ran the same step with two shards, once each way, on four cores:
+
+| flood | seconds for all answers | flooding calls |
+|---|--:|--:|
+| None | 6.1 | 0 |
+| In the same connections | 16.2 | 52,000 |
+| In connections of its own | 16.0 | 46,000 |
+
+So a stuck shard holds up nothing in a connection. The flood is refused at once and sent again, at about 75 MB/s, and takes nearly two cores. We take the round's failures to be its own need of cores, and changed nothing. It has not been run with four shards on quiet cores since.
+
 ## K179: an `apply` behind relays
 
 Without shards, each node's file named its relays, and the administrator's the real addresses. An `apply` thus moved every node, and left the relays out from then on.
@@ -74,7 +88,7 @@ With `STORY_SEED` from 1 to 8, between none and nine of the 268 scripts failed, 
 | `acceptors_give_their_last_room_to_a_new_leader_and_to_a_restart` | 1 | The product: two slots in flight did not fit, and reads stopped. That is [A17](bugs/reads-on-disks-that-others-filled.md#what-is-still-open). Not mended. |
 | `a_leader_is_sent_each_copy_once` | 5 | The product: a feed was on its way when the keeper campaigned, and it fetched the same slots as copies. That costs time only, and is [open as K187](bugs/a-feed-to-a-candidate.md). |
 | `a_standby_that_is_away_for_a_moment_does_not_start_over_for_a_pass` | 4 | The product: the pass trimmed a slot that the standby lacked, and it started over 0.5 s after the cut. [**Fixed.**](bugs/a-pass-overtook-a-lost-feed.md) |
-| `history_is_dropped_only_once_an_acceptor…` | 7 | Its deletes use up the last room of two acceptors that every quorum needs, and are then refused for longer than it waits. By reading, the product waits there for the minute that the script is about. That was not run to its end. Not mended. |
+| `history_is_dropped_only_once_an_acceptor…` | 7 | The product: puts took the last room of two acceptors just after a third had died. That is [open as K189](bugs/two-full-acceptors-and-a-crash.md). |
 
 So a change that gives the scripts other luck may well fail a few. Each seed always takes the same course, so none is unsteady in `./check`.
 

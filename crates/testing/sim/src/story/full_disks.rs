@@ -75,6 +75,36 @@ fn history_is_dropped_only_once_an_acceptor_with_room_has_been_away_for_a_minute
     });
 }
 
+/// K189. In the control the leader has noticed the crash before the puts come.
+#[test]
+#[should_panic(expected = "deletes stay refused")]
+fn puts_just_after_a_crash_leave_two_low_acceptors_room_for_deletes() {
+    let [later, at_once] = [3000 * MS, Duration::ZERO].map(|pause| {
+        let mut story =
+            with_small_disks(Small::Acceptors, Sharing::Shamir, 1024, RESERVE_BYTES, QUICK_PASS);
+        let saved = story.fill();
+        story.world.acceptors[2..].iter().for_each(|it| it.machine.disk.set_capacity(1 << 20));
+        story.wait(1000 * MS);
+        story.crash_for_good(&[Node::Acceptor(AcceptorId(6))]);
+        story.wait(pause);
+        for key in saved..saved + 40 {
+            story.send(Operation::Put { key, bytes: RECORD_BYTES });
+            story.wait(15 * MS);
+        }
+        story.wait(70_000 * MS);
+        story.send(Operation::Delete { keys: 2..3 });
+        story.wait(5000 * MS);
+        assert!(story.is_served(), "reads have stopped");
+        let is_deleted = !story.has_record(2);
+        story.world.condemned.clear();
+        story.world.start(Node::Acceptor(AcceptorId(6)));
+        story.delete(2..3);
+        is_deleted
+    });
+    assert!(later, "the control takes no delete");
+    assert!(at_once, "deletes stay refused");
+}
+
 /// VA2 and UP14.
 #[test]
 fn a_pass_that_makes_the_disks_low_costs_no_history_and_no_put() {
@@ -807,7 +837,7 @@ impl Story {
             still_for = if self.world.cx.oracle.votes.end() == end { still_for + 1 } else { 0 };
             let is_passing = self.world.keepers[leader].usage().unwrap().pass.is_some();
             if still_for == 20 && is_passing && is_low(&mut self.world) {
-                allowed += 30_000 * MS;
+                allowed = (allowed + 30_000 * MS).min(310_000 * MS);
             }
         }
     }

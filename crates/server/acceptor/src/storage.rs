@@ -311,7 +311,7 @@ impl Storage {
             doubled_bytes: self.log.reader().doubled_bytes(),
             owed_bytes: owed_bytes(&self.log),
             opened_bytes: self.opened_bytes,
-            is_passing: false,
+            ..Claim::default()
         };
         let total = self.account.post(self.shard.0, claim);
         let (free_bytes, ballast) = (self.disk.free_bytes()?, self.account.ballast());

@@ -38,6 +38,8 @@ pub struct Claim {
     pub doubled_bytes: u64,
     /// Whether a keeper's log is in a pass, which writes each record again before the old copy goes.
     pub is_passing: bool,
+    /// The values that a keeper's store has yet to fetch.
+    pub lacking_bytes: u64,
 }
 
 impl Account {
@@ -102,6 +104,7 @@ impl Account {
             opened_bytes: sum.opened_bytes + claim.opened_bytes,
             doubled_bytes: sum.doubled_bytes + claim.doubled_bytes,
             is_passing: sum.is_passing || claim.is_passing,
+            lacking_bytes: sum.lacking_bytes + claim.lacking_bytes,
         })
     }
 }

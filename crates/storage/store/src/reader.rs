@@ -96,16 +96,18 @@ impl Reader {
         state.has_all_rows() && !state.lacks_values
     }
 
-    /// Whether it has all rows, and no room for all the values that it lacks.
+    /// Whether it has all rows, and no room for all the values that it and the disk's other shards lack.
     pub fn lacks_room_for_values(&self) -> bool {
-        let held_bytes = self.shared.entries.values.files.bytes_on_disk();
-        let lacking_bytes = self.shared.state().mark.totals.value_bytes.saturating_sub(held_bytes);
+        let others_bytes = self.shared.space.lock().neighbours_lack_bytes;
+        let lacking_bytes = self.shared.lacking_bytes() + others_bytes;
         self.has_all_rows() && !self.is_whole() && !self.can_take_values(lacking_bytes)
     }
 
     /// A refill that cannot end stops well above the reserve, since a shortage would cost the history.
     pub fn refill_bytes_max(&self) -> u64 {
-        if self.lacks_room_for_values() { self.ample_bytes() } else { u64::MAX }
+        // All shards see the same room, and ask for their pages at once.
+        let shards = self.shared.options.shards;
+        if self.lacks_room_for_values() { self.ample_bytes() / shards } else { u64::MAX }
     }
 
     /// Whether the index was made from the log since the opening, or has passed the census.
@@ -411,15 +413,26 @@ impl Shared {
     /// Tells the machine's other shards what this one takes, and works out what is left to it.
     pub fn post_claim(&self, free_bytes: u64) {
         let is_passing = self.state().mark.totals.pass().is_some();
+        let lacking_bytes = self.lacking_bytes();
         let Some(claim) = &mut *self.claim.lock() else { return };
-        claim.is_passing = is_passing;
+        (claim.is_passing, claim.lacking_bytes) = (is_passing, lacking_bytes);
         (claim.used_bytes, claim.doubled_bytes) =
             (self.entries.bytes_on_disk(), self.entries.log.doubled_bytes());
         let total = self.options.account.post(self.options.shard.0, *claim);
         let neighbours_bytes = total.used_bytes.saturating_sub(claim.used_bytes);
-        *self.space.lock() =
-            Space { neighbours_bytes, ..Space::new(&self.options, free_bytes, total) };
+        let neighbours_lack_bytes = total.lacking_bytes.saturating_sub(lacking_bytes);
+        let space = Space::new(&self.options, free_bytes, total);
+        *self.space.lock() = Space { neighbours_bytes, neighbours_lack_bytes, ..space };
         self.ceiling.lock().neighbours_bytes = neighbours_bytes;
+    }
+
+    /// About how many bytes of values it has yet to fetch.
+    fn lacking_bytes(&self) -> u64 {
+        let state = self.state();
+        if state.has_all_rows() && !state.lacks_values {
+            return 0;
+        }
+        state.mark.totals.value_bytes.saturating_sub(self.entries.values.files.bytes_on_disk())
     }
 
     pub fn is_low_on_space(&self) -> bool {

@@ -54,6 +54,8 @@ pub(crate) struct Space {
     pub room: Room,
     pub is_any_passing: bool,
     pub neighbours_bytes: u64,
+    /// The values that the disk's other shards have yet to fetch.
+    pub neighbours_lack_bytes: u64,
 }
 
 impl IndexSize {
@@ -98,6 +100,7 @@ impl Space {
             quota_left_bytes: quota.saturating_add(reserve).checked_sub(used),
             is_any_passing: total.is_passing,
             neighbours_bytes: 0,
+            neighbours_lack_bytes: 0,
             room: Room {
                 is_critical: free_bytes < reserve / 2 + owed
                     || used > critical_bytes(quota, options),

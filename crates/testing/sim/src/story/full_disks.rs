@@ -467,6 +467,24 @@ fn a_leader_with_no_room_for_its_values_serves_if_no_keeper_has_more() {
     assert!(story.oldest_revision() <= 1, "the refill has cost history");
 }
 
+/// UB2. Its own values would fit if it took the reserve, but not beside those of another shard.
+#[test]
+fn a_refill_leaves_the_reserve_alone_if_the_values_of_all_shards_do_not_fit() {
+    let mut story = with_new_keepers([CRAMPED_BYTES; 3], 100);
+    let lack = Claim { lacking_bytes: 100_000, ..Claim::default() };
+    story.world.cx.scenario.store.account.post(9u8, lack);
+    story.wait(5000 * MS);
+    story.world.keepers.iter().for_each(|it| it.machine.disk.set_capacity(150_000));
+    story.wait(90_000 * MS);
+    assert!(story.is_served());
+    let free = Vec::from_iter(story.world.keepers.iter().map(|it| it.machine.disk.free_bytes()));
+    assert!(story.world.keepers.iter().all(|it| !it.usage().unwrap().low_on_space), "{free:?}");
+    story.world.keepers.iter().for_each(|it| it.machine.disk.set_capacity(1 << 20));
+    story.require_puts_to_resume(NEW_KEY);
+    story.wait(10_000 * MS);
+    assert!(story.oldest_revision() <= 1, "the refill has cost history");
+}
+
 /// TV1.
 #[test]
 fn a_leader_with_no_room_for_its_values_refills_acceptors() {

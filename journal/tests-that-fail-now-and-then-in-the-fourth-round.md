@@ -40,7 +40,7 @@ An expected failure counts as passed if it failed with its own words. K195's fur
 
 - Tests that need more than four cores, among them K174's, which is still the thinnest known margin.
 - Most Go tests of over a minute, those that share cores and take over 45 s, `failover`, `stream`, and `examples/clients/run` by itself.
-- The tests that were added or changed after 3fd907c2.
+- Most of what changed after 3fd907c2. On 6f8768c3, four changed tests and four of restores ran three or four times each, and none of those 26 runs failed.
 
 ## A margin that was left
 

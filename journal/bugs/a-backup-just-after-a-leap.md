@@ -8,4 +8,4 @@
 
 **Fix.** A backup's watch that begins there is answered as compacted. A first fix passed over the compacted revision in every restored or recovered cluster. An independent check showed that this left them BK21 (TZ3), and cost them a difference (TZ4).
 
-**Test.** `TestABackupBeginsNinetyNineRevisionsAfterARecovery`. **Cost.** None.
+**Tests.** Those in `verify/upgrade/leap_test.go`, and `TestARecoveredClusterIsNotTrustedJustAtItsCompactedRevision`. **Cost.** None.

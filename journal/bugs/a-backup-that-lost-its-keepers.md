@@ -24,3 +24,4 @@ A run that begins in that time, or begins again after an outage, has only the ne
 ## What is still open
 
 A follower dials only old addresses or only new ones. If one shard's keepers have all taken new ones and none of another's has, it stands still until one does (TZ2). Dialling both was not built: each dead address would delay it every ten seconds, for good.
+`TestABackupFollowsOneShardToNewAddresses` is expected to fail.

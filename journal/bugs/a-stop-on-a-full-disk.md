@@ -1,4 +1,4 @@
-# SIGTERM on full disks dropped reads from the audit trail (TX1, UB1)
+# SIGTERM on full disks dropped reads from the audit trail (TX1, UB1, UC1)
 
 **Who found it.** An independent check of the operator's tools.
 
@@ -6,8 +6,8 @@
 
 **Cause.** The keeper gave up [its file of unstored calls](reads-that-a-crash-dropped.md) once the disk refused it, also at its stop. A start on a full disk even deleted the file that the last run had left.
 
-**Fix.** A stop writes the file into room from the ballast, and takes one of its spare inodes, which a second check found missing (UB1; shown only on real processes). A file that cannot be brought up to date stays, since a search now drops what is stored twice from it.
+**Fix.** A stop writes the file into room from the ballast, and takes one of its spare inodes, which a second check found missing (UB1). A file that cannot be brought up to date stays until the log takes a page. At first it stayed longer, and an independent check showed that a crash then listed stored reads twice (UC1).
 
-**Tests.** `TestAKeeperThatIsStoppedOnAFullDiskKeepsItsReads`, `the_last_runs_calls_stay_while_the_disk_refuses_a_new_file`.
+**Tests.** `TestAKeeperThatIsStoppedOnAFullDiskKeepsItsReads`, `TestAKeeperThatIsStoppedWithoutInodesKeepsItsReads`, `the_last_runs_calls_stay_while_the_disk_refuses_a_new_file`.
 
 **Cost.** The next run has up to half less ballast with which to serve reads on that disk. Calls that need more, which is over 2 MiB or some 35,000, are still dropped, marked and alerted, as in K109c.

@@ -105,13 +105,30 @@ func TestABackupOfFullDisksHasTheLatestReads(t *testing.T) {
 
 // TX1
 func TestAKeeperThatIsStoppedOnAFullDiskKeepsItsReads(t *testing.T) {
+	stopAKeeperWithoutRoom(t, func(t *trial.Trial) func() { return hog(t, t.Keepers(), 0) })
+}
+
+// UB1
+func TestAKeeperThatIsStoppedWithoutInodesKeepsItsReads(t *testing.T) {
+	stopAKeeperWithoutRoom(t, func(t *trial.Trial) func() {
+		stop := hogInodes(t, t.Keepers())
+		return func() {
+			stop()
+			for _, node := range t.Keepers() {
+				t.Must(syscall.Mount("small", node.Data(), "tmpfs", syscall.MS_REMOUNT, "nr_inodes=2000"))
+			}
+		}
+	})
+}
+
+func stopAKeeperWithoutRoom(t *testing.T, fill func(*trial.Trial) (giveBack func())) {
 	t.Parallel()
 	disks := mountSmallDisks(t, 3)
 	run(t, trial.Options{Sharing: "shamir", Tuning: littleSpace, Load: load.Light}, func(t *trial.Trial) {
 		moveTo(t, disks, t.Keepers())
 		t.Load.Stop()
 		commandSays(t, "", "audit", "--client=nobody")
-		victim, giveBack := t.Keepers().Except(t.Leader())[0], sync.OnceFunc(hog(t, t.Keepers(), 0))
+		victim, giveBack := t.Keepers().Except(t.Leader())[0], sync.OnceFunc(fill(t))
 		defer giveBack()
 		awaitNoSpace(t)
 		// More than the rest of a file's last block takes.

@@ -53,7 +53,7 @@ func TestABackupFollowsItsKeepersToNewMachines(t *testing.T) {
 // TX2, TZ1. Keepers take a new address only when they are restarted.
 func TestABackupStaysWithKeepersThatHaveNotTakenTheirNewAddresses(t *testing.T) {
 	t.Parallel()
-	d := deployWithAFollower(t)
+	d := deployWithAFollower(t, deploymentOptions{})
 	d.edit(strings.NewReplacer(fmt.Sprintf(`:%d"`, d.port), fmt.Sprintf(`:%d"`, d.port+3)).Replace)
 	if said := d.must("apply", "--yes"); !strings.Contains(said, "client: keeper-1, keeper-2, keeper-3") {
 		t.Fatal(said)
@@ -68,10 +68,30 @@ func TestABackupStaysWithKeepersThatHaveNotTakenTheirNewAddresses(t *testing.T) 
 	d.awaitBackupOf(time.Now())
 }
 
+// Open bug TZ2. The first two restarts are its control.
+func TestABackupFollowsOneShardToNewAddresses(t *testing.T) {
+	t.Parallel()
+	d := deployWithAFollower(t, deploymentOptions{shards: 2, hasSixKeepers: true})
+	first := regexp.MustCompile(`(?m)^keepers = \["(\S+)", "(\S+)", "(\S+)"\]`).FindStringSubmatch(d.textOf(d.config()))[1:]
+	d.edit(strings.NewReplacer(fmt.Sprintf(`:%d"`, d.port), fmt.Sprintf(`:%d"`, d.port+3)).Replace)
+	d.must("apply", "--yes")
+	for _, keeper := range first {
+		d.awaitBackupOf(time.Now())
+		d.kill(keeper)
+		d.copy(filepath.Join(d.admin, "bundles", keeper), d.folder(keeper))
+		d.start(keeper)
+		d.awaitHealthy()
+	}
+	moment := time.Now()
+	if !d.within(20*time.Second, func() bool { status, _ := d.try("status"); return backupReaches(status, moment) }) {
+		t.Fatal("the backup stands still between old and new addresses")
+	}
+}
+
 // TX4
 func TestABackupFollowsItsKeepersToANewAuthority(t *testing.T) {
 	t.Parallel()
-	d := deployWithAFollower(t)
+	d := deployWithAFollower(t, deploymentOptions{})
 	d.must("cert", "new-authority")
 	d.must("cert", "issue", "--all")
 	all := slices.Collect(maps.Keys(d.machines))
@@ -83,8 +103,8 @@ func TestABackupFollowsItsKeepersToANewAuthority(t *testing.T) {
 	d.awaitBackupOf(time.Now())
 }
 
-func deployWithAFollower(t *testing.T) *deployment {
-	d := deploy(t, deploymentOptions{})
+func deployWithAFollower(t *testing.T, options deploymentOptions) *deployment {
+	d := deploy(t, options)
 	d.check(d.ledger(1).writeAll(d.client(d.admin), cluster.Patience))
 	follower := exec.Command(cluster.Binary(), "backup", "--follow", "--config", d.config(),
 		"--to", filepath.Join(d.root, "vault"), "--key-file", filepath.Join(d.root, "key"))

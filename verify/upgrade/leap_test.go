@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"context"
+	"strings"
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -28,4 +29,22 @@ func TestABackupBeginsNinetyNineRevisionsAfterARecovery(t *testing.T) {
 		t.Fatalf("the leap ends at %d, and the shard is at %d", end, revision)
 	}
 	c.must(c.Administer("backup", "--to", c.Dir+"/later", "--key-file", c.Dir+"/later.key"))
+}
+
+// TZ4
+func TestACompactAtTheLastRevisionCostsARecoveredClustersBackupNothing(t *testing.T) {
+	c := unpack(t, "testdata/695f1ae6/features.tar.xz")
+	c.recover(Acceptors...)
+	c.persist(func(context.Context) error { return c.Administer("upgrade") })
+	client, err := c.Client("client", Keepers...)
+	c.must(err)
+	defer client.Close()
+	c.backUp()
+	_, err = client.Compact(c.Context(), c.do(client, clientv3.OpPut("ward/1/dose", "")).Put().Header.Revision)
+	c.must(err)
+	c.backUp()
+	said, err := c.Site.Run(append([]string{"backup", "--config", c.Config()}, c.Backup("--to")...)...)
+	if c.must(err); strings.Contains(said, "difference") {
+		t.Error(said)
+	}
 }

@@ -158,6 +158,10 @@ impl Writer {
                 tracing::warn!("a crash would drop the latest calls from the audit trail: {error}")
             });
             self.give_up_file();
+            // The log takes pages, and the file cannot say which of its events it has.
+            if has_stored {
+                _ = fs::remove_file(self.folder.join(UNSTORED));
+            }
         }
         if end.is_some() && self.has_failed {
             self.write_into_ballast();
@@ -169,7 +173,7 @@ impl Writer {
         end.is_none()
     }
 
-    /// What it has so far stays. A search drops those of its events that are stored twice.
+    /// What it has so far stays, for as long as the log takes no page.
     fn give_up_file(&mut self) {
         (self.file, self.has_failed) = (None, true);
         _ = fs::remove_file(self.folder.join(UNFINISHED));
@@ -313,7 +317,16 @@ mod tests {
         Run::begin(&folder).call("Range");
         fs::create_dir(folder.path().join(UNFINISHED)).unwrap();
         Run::begin(&folder).call("Range");
-        assert_eq!(Run::begin(&folder).calls(), 1);
+        let mut run = Run::begin(&folder);
+        assert_eq!(run.calls(), 1);
+
+        // UC1
+        run.call("Range");
+        let sheets = vec![*run.1.unstored.sheets.keys().next().unwrap()];
+        run.0.notes().add(|_| Note::Sent { page: 1, sheets });
+        run.0.notes().add(|_| Note::Stored { page: 1 });
+        run.1.write(&run.0.notes().take().0);
+        assert_eq!(Run::begin(&folder).calls(), 0, "a stored call came back");
     }
 
     #[test]

@@ -180,11 +180,13 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 
 - [After one run with the clock ahead, backups stored nothing (BK1)](a-backup-after-a-clock-ahead.md)
 - [A backup that was begun before an import never went on (BK18 = UP4, TC6)](a-backup-begun-before-a-load.md)
+- [No backup could begin 99 revisions after a recovery](a-backup-just-after-a-leap.md)
 - [A backup stored its own folder's outdated `cluster.toml` (TC3)](a-backup-of-outdated-rights.md)
 - [The backup of a cluster that was put back from images mixed two histories (BK21)](a-backup-of-two-histories.md)
-- [A following backup did not know of keepers that had moved (TN3, TN4)](a-backup-that-lost-its-keepers.md)
+- [A following backup did not know of keepers that had moved (TN3, TN4, TU1, TX2, TZ1)](a-backup-that-lost-its-keepers.md)
 - [A backup whose end was in the future restored wrong times (TI2, TI3)](a-backup-whose-end-was-in-the-future.md)
 - [A keeper whose campaign had reached nobody refused the lead](a-ballot-that-reached-nobody.md)
+- [K169: metadata of over 64 KiB gets a bare HTTP 431](a-bare-431.md)
 - [A large `batch_bytes_max` stopped the log for good (TG5)](a-batch-larger-than-a-frame.md)
 - [CO1: a leader exited when one block of its index was not in memory](a-cold-block-stopped-the-leader.md)
 - [After one compacted watch, later ones behind `etcd grpc-proxy` were silent (TP7)](a-compacted-watch-in-the-proxy.md)
@@ -197,13 +199,16 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [AD1: one failed read cost a keeper its keyring](a-failed-read-replaced-the-keyring.md)
 - [VA3, VA4, VA5, VA6: a read that failed for a moment destroyed sound data](a-failed-read-was-taken-for-damage.md)
 - [A JSON renewal that failed had the status 200 (AP13 = US7)](a-failed-renewal-was-200.md)
+- [K187: a candidate fetches again what it was being fed](a-feed-to-a-candidate.md)
 - [DF4: nothing was saved on a file system that reports no size](a-file-system-without-a-size.md)
 - [The Go example gave up new leases at a frozen keeper (TP3)](a-first-renewal-in-go.md)
 - [One client's flood or trickle pushed the others out of the audit trail (K127, K127b)](a-flood-that-emptied-the-trail.md)
+- [A new authority stalled a following backup (TX4)](a-follower-and-a-new-authority.md)
 - [A full place was never pruned (TJ1)](a-full-place-was-never-pruned.md)
 - [`inspect` called a journal's headers scraps](a-journals-headers-were-scraps.md)
 - [K158: an overloaded keeper on a very thin link saved nothing](a-keeper-behind-one-megabit.md)
 - [TA4: a keeper exited when a shard came back to it during a long read](a-keeper-locked-itself-out.md)
+- [A keeper that had missed the upgrade dropped the ids of lease calls (TY1)](a-keeper-that-missed-the-upgrade.md)
 - [A rotation that was killed left a disk key behind](a-key-in-an-unfinished-file.md)
 - [Reading a landmark again took unbounded memory](a-landmark-of-large-revisions.md)
 - [TQ3: a large configuration could not change on full disks](a-large-configuration-on-full-disks.md)
@@ -226,6 +231,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [The runbook for a lost administrator's folder dropped `spread` (UP6)](a-lost-folder-lost-spread.md)
 - [K108: a disk that was barely low cost all history](a-low-disk-costs-all-history.md)
 - [K154: a long merge in memory looked like a hung disk](a-merge-that-looked-like-a-hung-disk.md)
+- [K195: a modest connection was refused behind another's spent credit](a-modest-connection-behind-spent-credit.md)
 - [A lock that a million sessions had used could not be taken (DK3)](a-much-used-lock.md)
 - [A nearly full standby passed any trial of its disk (K154)](a-nearly-full-standby-passed-any-trial.md)
 - [`apply` did not say that a new host needs a new certificate (TJ3)](a-new-host-without-a-certificate.md)
@@ -234,6 +240,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [Writes under a prefix that was being erased made a keeper panic (DK7)](a-panic-beside-an-erasure.md)
 - [One shard's pass could cost another its puts and its history (TE1)](a-pass-cost-another-shards-history.md)
 - [VA2, UP14: near a quota, a pass discarded all history](a-pass-cost-the-history.md)
+- [K184: a pass overtook a feed that was lost](a-pass-overtook-a-lost-feed.md)
 - [A follower ended if its place was away at its start, or with an error at SIGTERM (K163)](a-place-away-at-the-start.md)
 - [A swapped backup passed under another path (TF3)](a-place-by-another-path.md)
 - [A place that was away for a moment spoilt the backup, or ended it (BK10, RV5)](a-place-that-was-away.md)
@@ -245,6 +252,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [A Python watch was never cancelled as compacted by an erasure (TB4)](a-python-watch-and-an-erasure.md)
 - [CO3: in a refill, one large range made other requests fail](a-range-starved-others-in-a-refill.md)
 - [After `recover`, `status` showed the backup of the lost cluster (LD7)](a-recovered-clusters-backup.md)
+- [UB2: the refills of several shards took the reserve, and the history](a-refill-of-several-shards.md)
 - [`replace` dropped a keeper's last reads from the trail (TN2)](a-replaced-keepers-last-reads.md)
 - [A request with `blindlog-shard` acted on another shard (AP4)](a-request-that-left-its-shard.md)
 - [`status` hid a restart that was due (K167a)](a-restart-that-status-hid.md)
@@ -252,7 +260,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [A restore with erasures was refused only after it had loaded](a-restore-refused-after-its-load.md)
 - [`restore --prefix` took a delete that it had seen for a later write](a-restore-stopped-by-an-earlier-delete.md)
 - [`restore` judged the room for the trail by a file that was not applied](a-restore-that-trusted-an-unapplied-file.md)
-- [`restore --prefix` undid a delete that was made meanwhile (TI6, TL6)](a-restore-undid-a-new-delete.md)
+- [`restore --prefix` undid a delete that was made meanwhile (TI6, TL6, TR5)](a-restore-undid-a-new-delete.md)
 - [A running `restore --prefix` undid an erasure (BK3)](a-restore-undid-an-erasure.md)
 - [A Revoke deleted keys that its client may not write (TB13)](a-revoke-beyond-its-rights.md)
 - [A Revoke deleted the keys of a later lease (AP1, RV7, US1, RE5)](a-revoke-deleted-a-later-leases-keys.md)
@@ -273,6 +281,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [A start raised a folder's format (K171)](a-start-raised-the-format.md)
 - [K106: a start with the clocks ahead discarded all history](a-start-with-the-clocks-ahead.md)
 - [A keeper that met a full disk left a writer unanswered](a-stop-dropped-answers.md)
+- [SIGTERM on full disks dropped reads from the audit trail (TX1, UB1)](a-stop-on-a-full-disk.md)
 - [K155: a keeper that stopped told some calls that it was overloaded](a-stop-that-looked-like-an-overload.md)
 - [A RangeStream sent erased records, and served a revoked client (TA2, TA3)](a-stream-outlived-its-confirmation.md)
 - [`restore` took a backup that was put back, or another cluster's (K115a, K115b)](a-swapped-backup.md)
@@ -283,6 +292,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [A watch passed an erasure that was imported (TI1)](a-watch-passed-an-imported-erasure.md)
 - [After an import, a watch was resumed in a shard with other patients (TP4)](a-watch-resumed-in-another-shard.md)
 - [A slow watcher got neither a delete nor a cancellation (BK13, RE4, TB5)](a-watcher-missed-an-erased-delete.md)
+- [K188: a wide link opens slowly on starved cores](a-wide-link-on-starved-cores.md)
 - [A follower that woke after it was replaced overwrote the head, or the erasures (BK2, BK15)](a-woken-backup-writer.md)
 - [One bulk writer held up all erasures of a shard (DK10)](a-writer-held-up-all-erasures.md)
 - [An abandoned import ended a client's lease (TI5)](an-abandoned-import-ended-a-lease.md)
@@ -311,6 +321,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [Events of deletes kept a disk full, and a Lock showed twice (TK4, TK3)](audit-events-on-a-full-disk.md)
 - [The audit pages of an interrupted restore stayed (K164)](audit-pages-of-a-cleared-load.md)
 - [`bench` wrote among the patients by default (DF1)](bench-among-the-patients.md)
+- [TV2: `bench` called a frozen keeper's silence a wrong answer](bench-blamed-a-frozen-keeper.md)
 - [A new keeper that was cut off held all calls (K140)](calls-at-a-new-keeper.md)
 - [K15: clients waited for a new leader's whole refill](clients-waited-for-a-gap-at-the-end.md)
 - [Counts were wrong beside an erasure (DK1, DK8)](counts-beside-an-erasure.md)
@@ -331,6 +342,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [The examples never saved a large transaction from far away (TP6)](examples-and-large-writes-from-afar.md)
 - [The examples' watches and leases hung at a frozen keeper (TB12)](examples-at-a-frozen-keeper.md)
 - [The examples repeated an election's final answers (AP12 = US4)](examples-repeated-final-answers.md)
+- [The Python examples said `no leader` of a write that was applied (TW4)](examples-told-the-last-trys-error.md)
 - [Failed reads had an honest acceptor named for good (TG1)](failed-reads-named-an-honest-acceptor.md)
 - [Failed reads of the index made a keeper discard a sound store](failed-reads-of-the-index.md)
 - [CO2: a log of a few large transactions served nothing until every value was back](few-large-slots-were-recovered-whole.md)
@@ -354,17 +366,22 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [Leases aged while their renewals waited for cleaning (LD3)](leases-aged-during-cleaning.md)
 - [Ended leases kept their keys while a shard moved off its leader (TA1)](leases-during-a-drain.md)
 - [An import took its leases from an etcd member that lagged](leases-from-a-lagging-member.md)
+- [K134 and A17: limits that the ballast does not cover](limits-that-df-hides.md)
 - [The trail lacked Lock calls, and had calls that nobody made (US9)](locks-in-the-trail.md)
 - [A standby that refused puts listed no alarm (RV8)](no-alarm-at-a-standby.md)
 - [The alert was silent while calls went unrecorded (RV3)](no-alert-for-unrecorded-calls.md)
 - [Full disks stopped a backup and a check of the trail, and hid deletes from both (TO5, TO6)](no-backup-of-full-disks.md)
 - [K144: no keeper had room for the values](no-keeper-with-room-for-the-values.md)
+- [A keeper that had just started answered `no leader`](no-leader-just-after-a-start.md)
+- [TV1 and TV3: acceptors and `redeal` beside keepers without room for their values](no-refill-from-a-cramped-leader.md)
 - [AD2: on nearly full disks nobody could be revoked](no-revocation-on-full-disks.md)
+- [The Node example's single renewals had too few tries, or too many (TW5)](node-renewals-that-missed-their-tries.md)
 - [The Node example's streams hung at a frozen keeper (TP2, TP10)](node-streams-at-a-frozen-keeper.md)
 - [Observe skipped proclamations (AP11, US6)](observe-skipped-proclamations.md)
 - [One denied renewal ended a client's other leases (US5)](one-denied-renewal.md)
 - [One keeper's clock put a backup's dates ahead (TF1)](one-keeper-dated-a-backup.md)
 - [One write in two encodings was called a different request (AP14)](one-write-in-two-encodings.md)
+- [A command whose output was lost reported success (TX3)](output-lost-on-a-full-disk.md)
 - [`restore --prefix --at` gave part of a large delete (BK7)](part-of-a-large-delete-under-a-prefix.md)
 - [Puts and locks succeeded after a Revoke that was given up (AP5)](puts-under-a-revoked-lease.md)
 - [In a healthy cluster, a client kept its reads out of the audit trail (BK14)](reads-left-out-of-the-trail.md)
@@ -385,6 +402,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [Behind `etcd grpc-proxy`, `blindlog-shard` was lost (TB2, TP5)](shards-behind-grpc-proxy.md)
 - [Slow answers looked like clocks that were set back](slow-answers-looked-like-a-setback.md)
 - [Slow JSON downloads held up all JSON calls of their name (AP10 = RV1)](slow-json-downloads.md)
+- [Calls that waited for room kept their connection's window (K186)](stalled-calls-kept-the-window.md)
 - [Status gave another shard's revision (TB10)](status-of-another-shard.md)
 - [Status succeeded with revision 0](status-with-revision-zero.md)
 - [Clocks that had been ahead shut out every UUIDv7 (K142)](the-gap-that-held-the-present.md)
@@ -404,6 +422,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [Of two copies of a value, a release could keep the damaged one](two-copies-of-a-value.md)
 - [Two Locks of one lease that both failed kept the lock (TD1)](two-failed-locks.md)
 - [Two first backups with one key file each made a key (TC1)](two-first-backups-lost-a-key.md)
+- [K189: two acceptors without room beside a crash stop deletes](two-full-acceptors-and-a-crash.md)
 - [An Unlock was applied twice, and a lock had two holders (AP3)](unlock-applied-twice.md)
 - [Calls were only counted although the cluster could write (K110)](unrecorded-beside-a-shard-that-writes.md)
 - [Values whose keys were lost passed for present](values-whose-keys-were-lost.md)

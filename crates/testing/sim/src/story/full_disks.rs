@@ -485,6 +485,35 @@ fn a_refill_leaves_the_reserve_alone_if_the_values_of_all_shards_do_not_fit() {
     assert!(story.oldest_revision() <= 1, "the refill has cost history");
 }
 
+/// UC2. In the control the other shard's log arrives before the refill.
+#[test]
+#[should_panic(expected = "the first shard's refill has cost history")]
+fn a_refill_leaves_the_reserve_alone_if_another_shards_log_comes_late() {
+    let [early, late] = [0, 10_000].map(|delay| {
+        let mut story = with_new_keepers([CRAMPED_BYTES; 3], 100);
+        let account = story.world.cx.scenario.store.account.clone();
+        let lack = Claim { lacking_bytes: 100_000, ..Claim::default() };
+        account.post(9u8, if delay == 0 { lack } else { Claim::default() });
+        story.wait(5000 * MS);
+        story.world.keepers.iter().for_each(|it| it.machine.disk.set_capacity(150_000));
+        story.wait(delay * MS);
+        account.post(9u8, lack);
+        story.keeps_the_history()
+    });
+    assert!(early, "the control has lost history");
+    assert!(late, "the first shard's refill has cost history");
+}
+
+/// UD4. In the control they do not fit at all.
+#[test]
+#[should_panic(expected = "the refill has cost history")]
+fn values_that_fit_only_in_the_reserve_cost_no_history() {
+    let [smaller, larger] =
+        [CRAMPED_BYTES, 150_000].map(|bytes| with_new_keepers([bytes; 3], 100).keeps_the_history());
+    assert!(smaller, "the control has lost history");
+    assert!(larger, "the refill has cost history");
+}
+
 /// TV1.
 #[test]
 fn a_leader_with_no_room_for_its_values_refills_acceptors() {
@@ -760,6 +789,16 @@ impl Story {
 
     fn oldest_revision(&mut self) -> i64 {
         self.history().oldest_revision
+    }
+
+    /// Whether all of it outlasts the wait for room.
+    fn keeps_the_history(&mut self) -> bool {
+        self.wait(90_000 * MS);
+        assert!(self.is_served(), "nothing is served");
+        self.world.keepers.iter().for_each(|it| it.machine.disk.set_capacity(1 << 20));
+        self.require_puts_to_resume(NEW_KEY);
+        self.wait(10_000 * MS);
+        self.oldest_revision() <= 1
     }
 
     fn history(&mut self) -> records::History {

@@ -17,3 +17,11 @@ A check of that fix paused the proxy while it was revoked and the keepers restar
 A denied call is now also let in if it begins with the probe. One that begins with a watch of the proxy's kind waits for that, for up to 2 s on a new connection. `TestTheWatchesOfAProxyThatWasAwayAtItsRevocationAreCancelled` shows it.
 
 **Cost.** Any certificate that is not admitted can send the probe, and so keep a Watch call open until its connection is ended. It gets only denials, and their header is now empty, so it learns neither the cluster's id nor its term.
+
+## The probe told the number of shards (UD3)
+
+An independent check of TW6's fix sent the probe with a revoked certificate, and a `blindlog-shard` that was too high. The error named the highest shard, because that field was checked after the denied call had been let in.
+
+Such a call now gets the same denials whatever shard it names. Denying the whole call instead would still have shown which numbers exist. If the certificate is admitted while the call is open, its first allowed watch ends the call with that error. `TestTheWatchesOfAProxyThatWasAwayAtItsRevocationAreCancelled` compares the denials.
+
+A JSON call is never the proxy's, so it is denied whole again, with 403: `TestARevokedJSONClientDoesNotPassForTheProxy`. Neither fix costs anything.

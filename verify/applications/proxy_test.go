@@ -169,6 +169,13 @@ func revokeTheProxy(t *testing.T, isKnown bool) {
 		if !strings.Contains(fmt.Sprint(told.Err()), "permission denied") || told.Header.GetClusterId()+told.Header.GetRaftTerm() != 0 {
 			t.Errorf("the probe got %v, with the header %v", told.Err(), told.Header.String())
 		}
+		// UD3: nor does it learn which shards exist.
+		for _, shard := range []string{"0", "9"} {
+			named := <-dial().Watch(withField(bounded(t), "blindlog-shard", shard), "__lostleader", clientv3.WithRev(math.MaxInt64-2))
+			if fmt.Sprint(named.Err()) != fmt.Sprint(told.Err()) {
+				t.Errorf("the probe of shard %s got %v", shard, named.Err())
+			}
+		}
 	}
 	expectCancellationForTheProxy(t, dial(), "k")
 }

@@ -233,6 +233,32 @@ func TestAJSONCallEndsAtItsGrpcTimeout(t *testing.T) {
 	}
 }
 
+// UD2: the refusal races the request's body inside the keeper.
+func TestAJSONWatchThatIsRefusedAtOnceIsToldWhy(t *testing.T) {
+	c := cluster.ForTest(t, cluster.Options{})
+	_, err := connect(t, c, c.Keepers()[0]).Get(bounded(t), "k")
+	must(t, err)
+	gateway := gatewayOf(t, c, "client", false)
+	for range 300 {
+		if status, text := gateway.ask(t, "POST /v3/watch", `{"create_request": {"key": "aw=="}}`, "Grpc-Metadata-Blindlog-Shard: 9"); status != 400 {
+			t.Fatalf("a watch of a shard that does not exist got %d %s", status, text)
+		}
+	}
+}
+
+// UD3
+func TestARevokedJSONClientDoesNotPassForTheProxy(t *testing.T) {
+	c := cluster.ForTest(t, cluster.Options{})
+	admin := table{"name": "client", "read": []string{""}, "write": []string{""}, "admin": true}
+	admit(t, c, admin, table{"name": "ward", "read": []string{""}})
+	command(t, c, "cert", "issue", "ward")
+	command(t, c, "cert", "revoke", "ward", "--yes")
+	const probe = `{"create_request": {"key": <__lostleader>, "start_revision": "9223372036854775805"}}`
+	if status, text := gatewayOf(t, c, "ward", false).ask(t, "POST /v3/watch", probe, "Grpc-Metadata-Blindlog-Shard: 9"); status != 403 {
+		t.Errorf("the probe got %d %s", status, text)
+	}
+}
+
 // RV8
 func TestEveryKeeperListsTheAlarmWhenAcceptorsAreFull(t *testing.T) {
 	c := cluster.ForTest(t, cluster.Options{})

@@ -64,7 +64,8 @@ impl Gateway {
         let calling = async {
             let (response, mut body) =
                 self.calls.clone().ready().await?.send_request(head, false)?;
-            body.send_data(requests, true)?;
+            // A call that is refused by its head may be closed already. The response says why.
+            _ = body.send_data(requests, true);
             response.await
         };
         let (head, body) = calling.await.map_err(|_| unknown_outcome())?.into_parts();

@@ -36,6 +36,7 @@ use etcd_proto::watch_request::RequestUnion::{CancelRequest, CreateRequest, Prog
 use etcd_proto::{WatchCreateRequest, WatchRequest, WatchResponse};
 use futures_util::FutureExt;
 use h2::RecvStream;
+use http::header::USER_AGENT;
 use keeper::Refusal;
 use paxos::ShardId;
 use prost::Message;
@@ -140,6 +141,8 @@ struct Watches {
     resumption: Resumption,
     /// Has a task if this call has the proxy's probe.
     probe: JoinSet<()>,
+    /// It tells the number of shards, so a call that began denied gets it only once a watch is allowed.
+    shard_error: Option<Status>,
 }
 
 /// A watch of which its client is yet to be told.
@@ -176,6 +179,7 @@ pub async fn serve(
     let Connection { api, caller, quota, .. } = &*connection;
     let requires_leader = request.headers().get("hasleader").is_some_and(|value| value == "true");
     let library = Library::of(request.headers());
+    let is_json = request.headers().get(USER_AGENT).is_some_and(|agent| agent == GATEWAY_AGENT);
     let user = User::of(request.headers());
     let reads_status = Fault::reads_status(&request);
     let shard = NamedShard::of(request.headers());
@@ -186,12 +190,15 @@ pub async fn serve(
         api.gate.check(caller, Need::Admission).await
     };
     let checked = stream.gather_during(admit).await;
+    let is_admitted = checked.is_ok();
     let mut requests = Requests::new(stream);
     match connection.audit_denial("Watch", &user, checked) {
         Ok(_) => {}
         Err(status) if status.code() == Code::PermissionDenied => {
             // The proxy would tell nobody. Each of its watches is denied by itself.
-            if !(library.may_be_proxy() && connection.is_call_of_proxy(&mut requests).await) {
+            if is_json
+                || !(library.may_be_proxy() && connection.is_call_of_proxy(&mut requests).await)
+            {
                 return grpc::fail(to, status);
             }
         }
@@ -207,9 +214,10 @@ pub async fn serve(
             () = connection.keepalive.until_making_way() => {}
         }
     }
-    let shard = match shard.in_cluster(&api.cluster) {
-        Ok(shard) => shard,
-        Err(status) => return grpc::fail(to, status),
+    let (shard, shard_error) = match shard.in_cluster(&api.cluster) {
+        Ok(shard) => (shard, None),
+        Err(status) if is_admitted => return grpc::fail(to, status),
+        Err(status) => (None, Some(status)),
     };
     let Some(mut outgoing) = Outgoing::begin(to, &connection.tables) else { return };
     let (outbox, letters) = mpsc::channel(1);
@@ -252,6 +260,7 @@ pub async fn serve(
         stuck_at: HashMap::new(),
         resumption: Resumption::default(),
         probe: JoinSet::new(),
+        shard_error,
     };
     // The outbox closes with the last watch, so the status never cuts a response short.
     let ended = tokio::try_join!(async { Ok(watches.run(requests).await) }, async {
@@ -430,7 +439,7 @@ impl Watches {
         watch.range_end = Bytes::copy_from_slice(&watch.range_end);
         let Connection { api, caller, .. } = &*call.connection;
         let admitted = match api.gate.check(caller, Need::Watch(&watch)).await {
-            Ok(_) => self.admit(&watch),
+            Ok(_) => self.shard_error.take().map_or_else(|| Ok(self.admit(&watch)), Err)?,
             Err(status) if status.code() == Code::PermissionDenied => Err(PERMISSION_DENIED),
             Err(_) => return Err(call.unavailable()),
         };

@@ -6,11 +6,11 @@
 
 **Cause.** Only pings ended the call that renewed them, and those take up to 15 s.
 
-**Fix.** A renewal that is unanswered for 2.5 s is also sent in a second call, which goes to the next keeper. The call that answers first goes on, and the others end unseen. That is in time for a lease's first renewal too.
+**Fix.** A renewal that is unanswered for 2.5 s is also sent in three more calls, which go to the keepers in turn. The call that answers first goes on, and the others end unseen. That is in time for a lease's first renewal too.
 
 **Test.** `TestEveryExampleCopesWithAnAwkwardKeeper`.
 
-**Cost.** While renewals are slow, a client has up to three calls for them.
+**Cost.** While renewals are slow, a client has up to ten calls for them, and sends each renewal in all.
 
 ## The first fix gave up on slow renewals (TW1, TW2, TW3)
 
@@ -21,3 +21,11 @@ An independent check of that fix found these. It ended the call after 2.5 s, and
 - jetcd does not repeat `keepAliveOnce`, so a stall of 3.5 s failed it.
 
 No time limit tells a slow keeper from a frozen one, so no call is given up any more until another has answered. The same test covers all three.
+
+## All three calls could go to the frozen keeper (UD1)
+
+An independent check of that fix froze one standby beside 90 clients that also read now and then. Two to four of their leases of 14 s ended.
+
+One call was added every 2.5 s, up to three in all. But every call of a client turns the same round robin, so each went to the frozen keeper one time in three.
+
+Now three are opened in a row, up to ten in all. They go to three keepers, unless another thread's call comes between them. Even if each went to a random one of three, all nine would go to the frozen one only once in 19,683 times. In the same test, a lease's first three calls are never answered.

@@ -28,6 +28,7 @@ type awkward struct {
 	user     string
 	ids      sync.Map
 	renewals atomic.Int64
+	ofLease9 atomic.Int64
 }
 
 func (a *awkward) serve(_ any, call grpc.ServerStream) error {
@@ -72,10 +73,18 @@ func (a *awkward) serve(_ any, call grpc.ServerStream) error {
 			return status.Error(codes.InvalidArgument, "this waiter would lose its place")
 		}
 	case "LeaseKeepAlive":
-		if isOfLease8 := string(request.ProtoReflect().GetUnknown()) == "\x08\x08"; isOfLease8 {
+		switch string(request.ProtoReflect().GetUnknown()) {
+		case "\x08\x08":
 			time.Sleep(3 * time.Second)
-		} else if number := a.renewals.Add(1); number == 1 || number == 3 {
-			<-call.Context().Done()
+		case "\x08\x09":
+			if a.ofLease9.Add(1) <= 3 {
+				<-call.Context().Done()
+			}
+			return call.SendMsg(&pb.LeaseKeepAliveResponse{Header: header, ID: 9, TTL: 15})
+		default:
+			if number := a.renewals.Add(1); number == 1 || number == 3 {
+				<-call.Context().Done()
+			}
 		}
 		return call.SendMsg(&pb.LeaseKeepAliveResponse{Header: header, ID: 7, TTL: 15})
 	case "Watch":
@@ -85,7 +94,7 @@ func (a *awkward) serve(_ any, call grpc.ServerStream) error {
 	return call.SendMsg(&pb.LeaseRevokeResponse{Header: header})
 }
 
-// TB1, TB3, TB6, TB9, TB12, TH2, TH6, TP1 to TP3, TP6, TP8, TP10, TS3, TW1 to TW5, AP12 and US8. Each program in testdata takes the place of an example.
+// TB1, TB3, TB6, TB9, TB12, TH2, TH6, TP1 to TP3, TP6, TP8, TP10, TS3, TW1 to TW5, UD1, AP12 and US8. Each program in testdata takes the place of an example.
 func TestEveryExampleCopesWithAnAwkwardKeeper(t *testing.T) {
 	// Only for its certificates, and for a first keeper that is down.
 	c := cluster.ForTest(t, cluster.Options{})

@@ -11,12 +11,13 @@ public class Feed {
       var key = ByteSequence.from(new byte[] {'k'});
       client.getKVClient().put(key, key).get();
       client.getLockClient().lock(key, 7).get();
-      // For lease 7, the first try of each call is never answered. For lease 8, every try is slow.
+      // For lease 7, the first try is never answered. For lease 8, every try is slow.
+      // For lease 9, the first three are never answered, as if all had gone to one frozen keeper.
       client.getLeaseClient().keepAliveOnce(7).get(60, TimeUnit.SECONDS);
       client.getLeaseClient().keepAliveOnce(8).get(60, TimeUnit.SECONDS);
       var renewed = new CompletableFuture<LeaseKeepAliveResponse>();
       var observer = Observers.<LeaseKeepAliveResponse>builder().onNext(renewed::complete);
-      client.getLeaseClient().keepAlive(7, observer.onError(renewed::completeExceptionally).build());
+      client.getLeaseClient().keepAlive(9, observer.onError(renewed::completeExceptionally).build());
       renewed.get(60, TimeUnit.SECONDS);
       var told =
           client.getKVClient().get(key).handle((answer, error) -> "" + error).get()

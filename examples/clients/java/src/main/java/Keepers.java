@@ -103,7 +103,7 @@ public class Keepers implements ClientInterceptor {
   }
 
   /**
-   * Sends a renewal that goes unanswered to the next keeper too, and goes on with the call that
+   * Sends a renewal that goes unanswered to the other keepers too, and goes on with the call that
    * answers first. It waits for all of them, since the link or a proxy may only be slow.
    */
   static class Renewals<Q, A> extends ClientCall<Q, A> {
@@ -183,7 +183,9 @@ public class Keepers implements ClientInterceptor {
 
     synchronized void repeat(Q renewal, long before) {
       if (answers == before && !isEnding && !calls.isEmpty()) {
-        if (calls.size() < 3) {
+        // All of the client's calls turn one round robin, so one more may go to the same keeper.
+        // Three in a row go to three keepers, unless another thread's call comes between them.
+        for (int more = 0; more < 3 && calls.size() < 10; more++) {
           open().sendMessage(renewal);
         }
         repeatLater(renewal, before);

@@ -1,0 +1,50 @@
+# The final checks of 0.3.0
+
+## What ran
+
+All on one machine of 32 cores, with a load of 50 to 400, so short time limits say little. The last small fixes (UC1, UC2 and UD1 to UD4) came after these runs. [What the fixes cost](cost-of-the-fixes-of-0.3.0.md) and [the long runs](long-runs-after-the-fixes.md) have pages of their own.
+
+| check | build | result |
+|---|---|---|
+| `./promise-check -earlier` with 695f1ae6, seed 1 | 3ce4d0e7 | 121 scenarios, 2,538,949 requests. 102 promises held, 2 broke, and 155 are not checked there. S16 broke once: the trail listed a denied call twice after a crash or power cut, which by reading is [TR4](bugs/reads-that-a-crash-dropped.md). O5 broke by the harness's fault, as below. |
+| The same, seed 2 | 8bee0a86 | 121 scenarios, 2,392,831 requests. 103 held, and 1 broke. A11 is [PC5](bugs/the-backlog-of-a-cut.md): after a cap on all keepers, the usual latency took 2.5 and 7 s to return, not 2. |
+| Its five `upgrade-*` scenarios, from a8e91248 and from 695f1ae6 | fb0884cd | All ten runs passed. |
+| `verify/kubernetes/run`, one shard | 3ce4d0e7 and 8bee0a86 | Passed. |
+| The same, four shards | 3ce4d0e7 and 8bee0a86 | The API server and the cacher passed. `TestCompact` failed both times, and two cases of `TestWatch` the first time. Each ran out of a short wait. Run alone on that crowded machine, `TestCompact` failed 9 times of 10, and 7 of 10 with 695f1ae6. |
+| The README's `dev`, `put`, `kill` and `get` in a fresh clone | 8bee0a86 | As described. |
+
+The promise check took every earlier release for one that must refuse the folders at once. 0.2.0 may go back until `upgrade`, so the check now takes that step first.
+Our first guess was that the step's return is enough. A node may hear of it a moment later, so the check waits until all are in service again.
+
+## Fixed
+
+Each bug has its file in [bugs/](bugs/README.md#found-at-695f1ae6-or-while-those-were-fixed), and the [changelog](../CHANGELOG.md) has what users gain. Whatever is not in the [known issues](../docs/known-issues.md) is fixed. That page links to each attempt below.
+
+## Still open
+
+| | bugs |
+|---|---|
+| No fix is possible in the server | K112, K115, K155, L11, TB1. W1 and L3 are faults of client libraries. |
+| A fix would break a stronger promise | W2, W6 |
+| Fixed in part | A17, BK21, K27, K109c, K151, K165, K166, K185, OP2, OP11, TB2, TO3, TO5, TR4, TR5 |
+| A fix was built and taken back | K15, K156, K188, PC5, SL9, A17 at a file system's quota |
+| No fix was built | K134, K169, K187, K189, TZ2 |
+| Tests that can still fail by chance | K174 with slow syncs, K183 on shared cores, and K184: four scripts, each with one other `STORY_SEED` |
+
+## Not reached
+
+- A million seeds: about 68,000 ran. The model's longer searches with seven acceptors. Every mutant, and the campaign, on the final build.
+- Faults at 40,000 writes a second, but for a killed leader. Short time limits on a quiet machine, outside `./check`.
+- ZFS, users' disk quotas, and power cuts on btrfs. K157 did not show in 37 runs.
+- Tests for the promises G7, Z4 and Z5, which are about time.
+- The leads that are marked so in the [five lists](index/checks.md), and these:
+  - 0.2.0 once did not open its client port on a cluster that this release had recovered before `upgrade`.
+  - A node raises its folder's stamp a moment after it hears of `upgrade`, and does not wait for that. Nothing was seen to go wrong.
+  - `bench` aborts on a full or closed output, and `--help` and `--version` exit with 0 there.
+  - A first stop on a disk with no free inode may raise the audit trail's alert falsely.
+  - A stale file of calls could list them twice, once 500,000 later events lie between.
+  - `Grpc-Timeout: 0S` gives 504, where etcd takes it for no limit.
+  - With four of six keepers paused, stalled watches end with a bare reset.
+  - `status` once said "closed" just after a restore, one `erase` failed just after a Compact, and `redeal`'s percentage can go backwards.
+  - `recover` onto a disk with no free byte was still trying after 8 s.
+  - While a pass borrows the reserve, a leader that lacks room for values took puts.

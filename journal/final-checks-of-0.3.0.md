@@ -2,7 +2,7 @@
 
 ## What ran
 
-All on one machine of 32 cores, with a load of 50 to 400, so short time limits say little. The last small fixes (UC1, UC2 and UD1 to UD4) came after these runs. [What the fixes cost](cost-of-the-fixes-of-0.3.0.md) and [the long runs](long-runs-after-the-fixes.md) have pages of their own.
+All on one machine of 32 cores, with a load of 50 to 400, so short time limits say little. The last small fixes (UC1, and UD1 to UD3) came after these runs. [What the fixes cost](cost-of-the-fixes-of-0.3.0.md) and [the long runs](long-runs-after-the-fixes.md) have pages of their own.
 
 | check | build | result |
 |---|---|---|
@@ -27,7 +27,7 @@ Each bug has its file in [bugs/](bugs/README.md#found-at-695f1ae6-or-while-those
 | No fix is possible in the server | K112, K115, K155, L11, TB1. W1 and L3 are faults of client libraries. |
 | A fix would break a stronger promise | W2, W6 |
 | Fixed in part | A17, BK21, K27, K109c, K151, K165, K166, K185, OP2, OP11, TB2, TO3, TO5, TR4, TR5 |
-| A fix was built and taken back | K15, K156, K188, PC5, SL9, A17 at a file system's quota |
+| A fix was built and taken back | K15, K156, K188, PC5, SL9, UC2, UD4, A17 at a file system's quota |
 | No fix was built | K134, K169, K187, K189, TZ2 |
 | Tests that can still fail by chance | K174 with slow syncs, K183 on shared cores, and K184: four scripts, each with one other `STORY_SEED` |
 

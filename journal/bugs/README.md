@@ -253,6 +253,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [CO3: in a refill, one large range made other requests fail](a-range-starved-others-in-a-refill.md)
 - [After `recover`, `status` showed the backup of the lost cluster (LD7)](a-recovered-clusters-backup.md)
 - [UB2: the refills of several shards took the reserve, and the history](a-refill-of-several-shards.md)
+- [A JSON watch that was refused at once was told `request timed out` (UD2)](a-refused-json-watch.md)
 - [`replace` dropped a keeper's last reads from the trail (TN2)](a-replaced-keepers-last-reads.md)
 - [A request with `blindlog-shard` acted on another shard (AP4)](a-request-that-left-its-shard.md)
 - [`status` hid a restart that was due (K167a)](a-restart-that-status-hid.md)
@@ -281,7 +282,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [A start raised a folder's format (K171)](a-start-raised-the-format.md)
 - [K106: a start with the clocks ahead discarded all history](a-start-with-the-clocks-ahead.md)
 - [A keeper that met a full disk left a writer unanswered](a-stop-dropped-answers.md)
-- [SIGTERM on full disks dropped reads from the audit trail (TX1, UB1)](a-stop-on-a-full-disk.md)
+- [SIGTERM on full disks dropped reads from the audit trail (TX1, UB1, UC1)](a-stop-on-a-full-disk.md)
 - [K155: a keeper that stopped told some calls that it was overloaded](a-stop-that-looked-like-an-overload.md)
 - [A RangeStream sent erased records, and served a revoked client (TA2, TA3)](a-stream-outlived-its-confirmation.md)
 - [`restore` took a backup that was put back, or another cluster's (K115a, K115b)](a-swapped-backup.md)
@@ -405,6 +406,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [Calls that waited for room kept their connection's window (K186)](stalled-calls-kept-the-window.md)
 - [Status gave another shard's revision (TB10)](status-of-another-shard.md)
 - [Status succeeded with revision 0](status-with-revision-zero.md)
+- [UC2: the first of eight shards still take the reserve](the-first-shards-take-the-reserve.md)
 - [Clocks that had been ahead shut out every UUIDv7 (K142)](the-gap-that-held-the-present.md)
 - [Behind the proxy, the Java example dropped `blindlog-shard` (TH6)](the-java-example-dropped-a-shard.md)
 - [`restore --prefix` failed on the largest record with a long key (BK22)](the-largest-record-with-a-long-key.md)
@@ -425,6 +427,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [K189: two acceptors without room beside a crash stop deletes](two-full-acceptors-and-a-crash.md)
 - [An Unlock was applied twice, and a lock had two holders (AP3)](unlock-applied-twice.md)
 - [Calls were only counted although the cluster could write (K110)](unrecorded-beside-a-shard-that-writes.md)
+- [UD4: values that fit only in the reserve cost the history](values-that-fit-only-in-the-reserve.md)
 - [Values whose keys were lost passed for present](values-whose-keys-were-lost.md)
 - [A keeper that was cut off kept its waiters and observers (TH8)](waiters-at-a-keeper-that-was-cut-off.md)
 - [The watches behind a revoked `etcd grpc-proxy` ended in silence (TP9)](watches-of-a-revoked-proxy.md)

@@ -16,18 +16,27 @@ All on one machine of 32 cores, with a load of 50 to 400, so short time limits s
 The promise check took every earlier release for one that must refuse the folders at once. 0.2.0 may go back until `upgrade`, so the check now takes that step first.
 Our first guess was that the step's return is enough. A node may hear of it a moment later, so the check waits until all are in service again.
 
+Two runs of `./check` were stopped early:
+
+- One ran beside other work, at a load of over 800. Three scenarios ran out of their 90 s for cleaning or a rebalance.
+- In the other, a transaction that loads `TestAStreamThatIsReadSlowly` timed out, just as all scenarios began beside it. That is the known timeout in an overload of slow disks. Its stage now runs alone, and the test is unchanged.
+
+An independent check read the changes from 0599fb3e to 8a69f070, and found no test loosened. Nobody tried to break the fixes of UC1 and UD1 to UD3 on real processes before this page was written.
+
 ## Fixed
 
-Each bug has its file in [bugs/](bugs/README.md#found-at-695f1ae6-or-while-those-were-fixed), and the [changelog](../CHANGELOG.md) has what users gain. Whatever is not in the [known issues](../docs/known-issues.md) is fixed. That page links to each attempt below.
+Each bug has its file in [bugs/](bugs/README.md#found-at-695f1ae6-or-while-those-were-fixed), and the [changelog](../CHANGELOG.md) has what users gain.
 
 ## Still open
+
+The [known issues](../docs/known-issues.md) describe each bug, and link to the attempts. Their second table has eight more, which have no expected failure.
 
 | | bugs |
 |---|---|
 | No fix is possible in the server | K112, K115, K155, L11, TB1. W1 and L3 are faults of client libraries. |
 | A fix would break a stronger promise | W2, W6 |
-| Fixed in part | A17, BK21, K27, K109c, K151, K165, K166, K185, OP2, OP11, TB2, TO3, TO5, TR4, TR5 |
-| A fix was built and taken back | K15, K156, K188, PC5, SL9, UC2, UD4, A17 at a file system's quota |
+| Fixed in part | A17, BK21, K15, K27, K109c, K151, K165, K166, K174, K185, OP2, OP11, PC5, TB2, TO3, TO5, TR4, TR5 |
+| A fix was built and taken back | What is left of K15 and PC5; K156, K188, SL9, UC2, UD4, A17 at a file system's quota |
 | No fix was built | K134, K169, K187, K189, TZ2 |
 | Tests that can still fail by chance | K174 with slow syncs, K183 on shared cores, and K184: four scripts, each with one other `STORY_SEED` |
 
@@ -35,7 +44,7 @@ Each bug has its file in [bugs/](bugs/README.md#found-at-695f1ae6-or-while-those
 
 - A million seeds: about 68,000 ran. The model's longer searches with seven acceptors. Every mutant, and the campaign, on the final build.
 - Faults at 40,000 writes a second, but for a killed leader. Short time limits on a quiet machine, outside `./check`.
-- ZFS, users' disk quotas, and power cuts on btrfs. K157 did not show in 37 runs.
+- ZFS, and users' disk quotas. Power cuts on btrfs ran only on an earlier build, and broke nothing. K157 did not show in 37 runs.
 - Tests for the promises G7, Z4 and Z5, which are about time.
 - The leads that are marked so in the [five lists](index/checks.md), and these:
   - 0.2.0 once did not open its client port on a cluster that this release had recovered before `upgrade`.
@@ -43,6 +52,7 @@ Each bug has its file in [bugs/](bugs/README.md#found-at-695f1ae6-or-while-those
   - `bench` aborts on a full or closed output, and `--help` and `--version` exit with 0 there.
   - A first stop on a disk with no free inode may raise the audit trail's alert falsely.
   - A stale file of calls could list them twice, once 500,000 later events lie between.
+  - By reading, a shard with one damaged value may not be mended while its neighbours lack more values than the disk has room for (UB2's fix).
   - `Grpc-Timeout: 0S` gives 504, where etcd takes it for no limit.
   - With four of six keepers paused, stalled watches end with a bare reset.
   - `status` once said "closed" just after a restore, one `erase` failed just after a Compact, and `redeal`'s percentage can go backwards.

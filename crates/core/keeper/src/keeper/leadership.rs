@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use paxos::leader::Shortfall;
-use paxos::{Ballot, KeeperId, Score, Slot};
+use paxos::{Ballot, KeeperId, MemberId, Score, Slot};
 use rand::Rng;
 
 use super::parts::{Keeper, context};
@@ -16,6 +16,9 @@ const LAST_TURN: u32 = 14;
 
 /// Waits stop doubling at 64 times their length.
 const VAIN_TERMS_MAX: u8 = 6;
+
+/// Each try stops reads for a moment, and a disk that is slow to empty may never get ahead of the trim point.
+const RETAKES_MAX: u8 = 3;
 
 impl Keeper {
     /// Once a tick. A leader that has been plainly worse than a rival for a while hands over. If it
@@ -43,7 +46,7 @@ impl Keeper {
         let serves = self.peers.leader(now).is_some_and(|(_, lead)| lead.serving);
         candidacy.calm_for = (candidacy.calm_for + elapsed) * u32::from(serves && lack.is_none());
         if candidacy.calm_for > self.limits.memory || serves && own.is_some() {
-            (candidacy.vain_terms, candidacy.takeover) = (0, None);
+            (candidacy.vain_terms, candidacy.takeover, candidacy.deposed) = (0, None, None);
         }
 
         for (turn, (heir, lack, rival)) in (1..).zip(rivals) {
@@ -66,8 +69,7 @@ impl Keeper {
             } else if heir == self.settings.id && overdue >= self.limits.tick * 8 * turn {
                 let leader = leader.unwrap_or_default();
                 tracing::warn!(trouble = %lack, %leader, own = %rival, "taking over from a leader that does worse");
-                ballot.into_iter().for_each(|ballot| self.election.saw(ballot));
-                return self.campaign(now);
+                return self.take_over(leader, RETAKES_MAX, now);
             }
         }
     }
@@ -96,6 +98,10 @@ impl Keeper {
         if self.term.is_some() {
             return;
         }
+        if let Some((leader, retakes)) = self.retaken_lead(now) {
+            tracing::warn!(%leader, "taking over again from a leader that came back meanwhile");
+            return self.take_over(leader, retakes - 1, now);
+        }
         let timeout = self.settings.tuning.election_timeout;
         // One that has only just started has yet to hear of better keepers.
         let has_left = self.election.leader_has_left(now) && now - self.started_at > timeout;
@@ -123,6 +129,28 @@ impl Keeper {
             tracing::info!(leader_hung_up = has_left, turn, own = %self.score, "the lead is vacant");
             self.campaign(now);
         }
+    }
+
+    fn take_over(&mut self, leader: Score, retakes: u8, now: Duration) {
+        leader.ballot.into_iter().for_each(|ballot| self.election.saw(ballot));
+        self.campaign(now);
+        self.candidacy.takeover = self.score.ballot;
+        self.candidacy.deposed =
+            (!self.hears(leader.keeper, now)).then_some((leader.keeper, retakes));
+    }
+
+    /// The leader that it deposed, if that one came back while this keeper was starting over. Across a
+    /// cut only leading refills a store, so an empty one would rank last for as long as the cut lasts.
+    fn retaken_lead(&self, now: Duration) -> Option<(Score, u8)> {
+        let (deposed, retakes) = self.candidacy.deposed?;
+        let (leader, _) = self.other_leader(now).filter(|(it, _)| it.keeper == deposed)?;
+        let is_recent = now - self.started_at <= self.limits.memory;
+        (retakes > 0 && is_recent && !self.hears(deposed, now) && self.is_eligible(now))
+            .then_some((leader, retakes))
+    }
+
+    fn hears(&self, keeper: MemberId, now: Duration) -> bool {
+        self.peers.others(now).any(|(_, it)| it.score.keeper == keeper)
     }
 
     pub(super) fn campaign(&mut self, now: Duration) {
@@ -272,7 +300,7 @@ impl Keeper {
         }
         candidacy.vain_terms =
             VAIN_TERMS_MAX.min(candidacy.vain_terms + u8::from(!term.lead().serving));
-        candidacy.takeover = None;
+        (candidacy.takeover, candidacy.deposed) = (None, None);
         self.abstain_until = now + self.settings.tuning.election_timeout;
         term.end(context!(self, now));
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use paxos::{Ballot, Election, KeeperId, Score};
+use paxos::{Ballot, Election, KeeperId, MemberId, Score};
 use rand::rngs::StdRng;
 
 use crate::bottleneck::Bottleneck;
@@ -92,6 +92,8 @@ pub(super) struct Candidacy {
     pub vain_terms: u8,
     /// The ballot with which it took over from a worse leader, until it serves or steps down.
     pub takeover: Option<Ballot>,
+    /// That leader, if it is across a cut, and how often it may yet be deposed anew.
+    pub deposed: Option<(MemberId, u8)>,
     /// The size of the values that its last term would have rebuilt next, until it is whole.
     pub wanted_bytes: u64,
 }

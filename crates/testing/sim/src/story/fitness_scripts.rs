@@ -574,7 +574,7 @@ fn is_served_during_the_census(dead: &[u8], has_saved_list: bool) -> bool {
 }
 
 /// 120 values whose slots have been trimmed. Returns the leader, and then the standbys in their order.
-fn with_an_archive() -> (Story, [KeeperId; 3]) {
+pub(super) fn with_an_archive() -> (Story, [KeeperId; 3]) {
     let tuning = Tuning { separate_value_bytes: 1, segment_bytes: 2000, ..Tuning::default() };
     let mut story = calm(tuning, |scenario| scenario.is_only_shard = true);
     for node in story.world.nodes() {
@@ -595,7 +595,7 @@ impl Story {
         statuses.map(|it| it.ballot).max().unwrap_or(0)
     }
 
-    fn leave_little_room(&mut self, node: Node) {
+    pub(super) fn leave_little_room(&mut self, node: Node) {
         self.world.cx.oracle.history.may_lack_space = true;
         self.world.machine(node).0.disk.set_capacity(1000 << 20);
     }
@@ -619,7 +619,7 @@ impl Story {
     }
 
     /// From the other keepers only.
-    fn cut_off(&mut self, keeper: KeeperId) {
+    pub(super) fn cut_off(&mut self, keeper: KeeperId) {
         self.part_until(Node::Keeper(keeper), &self.keepers_but(keeper), NEVER);
     }
 

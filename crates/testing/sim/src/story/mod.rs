@@ -40,6 +40,8 @@ mod slow_machines;
 mod slow_refills;
 #[cfg(test)]
 mod spreading;
+#[cfg(test)]
+mod takeovers;
 mod unfit_leaders;
 #[cfg(test)]
 mod value_scripts;

@@ -190,6 +190,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [A large `batch_bytes_max` stopped the log for good (TG5)](a-batch-larger-than-a-frame.md)
 - [CO1: a leader exited when one block of its index was not in memory](a-cold-block-stopped-the-leader.md)
 - [After one compacted watch, later ones behind `etcd grpc-proxy` were silent (TP7)](a-compacted-watch-in-the-proxy.md)
+- [A crash on a full disk listed reads twice in the audit trail (UE1)](a-crash-on-a-full-disk.md)
 - [A crash could leave no mark in the audit trail (K109b)](a-crash-without-a-mark.md)
 - [K167b: a quota from an edit that was declined stopped puts](a-declined-quota-stops-puts.md)
 - [A Campaign that was given up overwrote the leader's value (TD3)](a-failed-campaign-overwrote-a-value.md)

@@ -6,7 +6,7 @@
 
 **Cause.** The keeper gave up [its file of unstored calls](reads-that-a-crash-dropped.md) once the disk refused it, also at its stop. A start on a full disk even deleted the file that the last run had left.
 
-**Fix.** A stop writes the file into room from the ballast, and takes one of its spare inodes, which a second check found missing (UB1). A file that cannot be brought up to date stays until the log takes a page. At first it stayed longer, and an independent check showed that a crash then listed stored reads twice (UC1).
+**Fix.** A stop writes the file into room from the ballast, and takes one of its spare inodes, which a second check found missing (UB1). A file that cannot be brought up to date was kept until the log took a page. At first it stayed longer, and an independent check showed that a crash then listed stored reads twice (UC1). Since [UE1](a-crash-on-a-full-disk.md) it stays until the log has all its calls.
 
 **Tests.** `TestAKeeperThatIsStoppedOnAFullDiskKeepsItsReads`, `TestAKeeperThatIsStoppedWithoutInodesKeepsItsReads`, `the_last_runs_calls_stay_while_the_disk_refuses_a_new_file`.
 

@@ -19,6 +19,7 @@ pub enum Note<'a> {
         events: &'a [u8],
     },
     /// These sheets go to the log as this page. If it is sent again, it must keep its id.
+    /// It replaces a whole page of the same [origin](crate::Page::origin_and_rank), which was never sent.
     Sent {
         page: u128,
         sheets: Vec<u64>,
@@ -62,7 +63,7 @@ pub struct Unstored {
 impl Notes {
     /// New sheets get other numbers than those of `earlier`.
     pub fn begin(&self, earlier: &Unstored, bytes_max: usize) {
-        let count = earlier.sheets.keys().max().copied().unwrap_or(0);
+        let count = earlier.newest();
         *self.pending.lock() = Pending { encoded: Vec::new(), bytes_max, count };
         self.is_begun.store(true, Relaxed);
     }
@@ -118,6 +119,7 @@ impl Unstored {
                 }
             }
             Note::Sent { page, sheets } if sheets.iter().all(|it| self.sheets.contains_key(it)) => {
+                self.pages.remove(&(page | u128::from(u32::MAX)));
                 self.pages.insert(page, sheets);
             }
             Note::Sent { sheets, .. } => self.remove(sheets),
@@ -128,6 +130,11 @@ impl Unstored {
             Note::Overflow => *self = Self { has_overflowed: true, ..Self::default() },
             Note::End { .. } => {}
         }
+    }
+
+    /// The highest number of a sheet, or 0.
+    pub fn newest(&self) -> u64 {
+        self.sheets.last_key_value().map_or(0, |it| *it.0)
     }
 
     /// As the notes that give it.

@@ -19,7 +19,7 @@ use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use trail::{Note, Outcome, PAGE_BYTES, Page, Recorder, Sheet, Who};
 
-use super::spool::{Spool, Writer};
+use super::spool::{Pages, Spool, Writer};
 use crate::readers::off_thread;
 
 /// How long an event waits for others. A page takes 200 bytes of its own, and a search must visit each.
@@ -42,9 +42,6 @@ const LEAVING_TIME: Duration = Duration::from_secs(10);
 const EARLY_BYTES: usize = 512 << 10;
 /// So many full pages are on their way at once, or up to 64 times as many small ones.
 const PAGES_AT_ONCE: usize = 4;
-
-/// Each with its id.
-type Pages = Vec<(u128, Vec<Sheet>)>;
 
 pub struct Scribe {
     host: Host,
@@ -219,20 +216,14 @@ async fn gather(recorder: &Recorder, taken_bytes: usize, empty_at: &mut Instant)
 /// The spool has their ids first, so that a search drops those which the next run stores again.
 async fn lay_out(host: &Host, spool: &Spool, sheets: Vec<Sheet>, are_adopted: bool) -> Pages {
     let is_upgraded = config::is_upgraded(host.identity().view().protocol());
-    let (mut pages, mut last_note) = (Pages::new(), 0);
     let laid_out = match are_adopted {
         // Then only a page that has all of a sheet can outrank it.
         true => sheets.into_iter().map(|it| vec![it]).collect(),
         false => Page::lay_out(sheets, is_upgraded),
     };
-    for sheets in laid_out {
-        let page = Page::id_of(&host.identity().node().name, &sheets, are_adopted);
-        let numbers = sheets.iter().map(|it| it.number).collect();
-        last_note = host.recorder().notes().add(|_| Note::Sent { page, sheets: numbers });
-        pages.push((page, sheets));
-    }
-    spool.await_note(last_note).await;
-    pages
+    spool
+        .name_pages(host.recorder().notes(), &host.identity().node().name, laid_out, are_adopted)
+        .await
 }
 
 /// Returns their number. Meanwhile it tells the recorder whether the log is stalled.

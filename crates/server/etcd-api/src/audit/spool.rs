@@ -11,7 +11,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -20,7 +20,7 @@ use segments::{Cipher, Keyring};
 use store::Account;
 use tokio::sync::watch;
 use tokio::time::timeout;
-use trail::{Note, Notes, Unstored, Who};
+use trail::{Note, Notes, Page, Sheet, Unstored, Who};
 
 const UNSTORED: &str = "calls.unstored";
 const UNFINISHED: &str = "calls.unfinished";
@@ -39,10 +39,15 @@ const RESERVE_DIVISOR: usize = 32;
 /// Some 300,000 reads.
 const EVENT_BYTES_MAX: usize = 16 << 20;
 
+/// Each with its id.
+pub type Pages = Vec<(u128, Vec<Sheet>)>;
+
 #[derive(Clone, Default)]
 pub struct Spool {
     /// The number of the last note that has been dealt with.
     written: watch::Sender<u64>,
+    /// The number of the first note that the disk has refused, or 0 while the file is up to date.
+    refused_from: Arc<AtomicU64>,
     is_slow: Arc<AtomicBool>,
 }
 
@@ -55,6 +60,8 @@ pub struct Writer {
     file: Option<Appender>,
     /// Whether the disk has refused the file. It is tried again once a page has been stored.
     has_failed: bool,
+    /// The file has no sheet with a higher number.
+    newest_in_file: u64,
     /// In seconds since 1970.
     unbroken_since: u64,
 }
@@ -85,6 +92,35 @@ impl Spool {
         }
     }
 
+    /// Gives the pages ids by which a search drops whatever the next run stores again. If the file lacks a
+    /// page's id, that run stores each sheet alone. So then this one does too.
+    pub async fn name_pages(
+        &self,
+        notes: &Notes,
+        keeper: &str,
+        laid_out: Vec<Vec<Sheet>>,
+        are_adopted: bool,
+    ) -> Pages {
+        let name = |sheets: Vec<Sheet>, are_adopted| {
+            let page = Page::id_of(keeper, &sheets, are_adopted);
+            let numbers = sheets.iter().map(|it| it.number).collect();
+            (notes.add(|_| Note::Sent { page, sheets: numbers }), (page, sheets))
+        };
+        let named = Vec::from_iter(laid_out.into_iter().map(|it| name(it, are_adopted)));
+        self.await_note(named.last().map_or(0, |it| it.0)).await;
+        let (refused_from, mut pages) = (self.refused_from.load(Relaxed), Pages::new());
+        for (note, (page, mut sheets)) in named {
+            if sheets.len() > 1 && (1..=note).contains(&refused_from) {
+                // The oldest takes the page's place. It ranks lower, so it cannot hide the others.
+                sheets.sort_by_key(|it| it.number);
+                pages.extend(sheets.into_iter().map(|it| name(vec![it], true).1));
+            } else {
+                pages.push((page, sheets));
+            }
+        }
+        pages
+    }
+
     pub async fn end(&self, notes: &Notes, is_all_stored: bool) {
         self.is_slow.store(false, Relaxed);
         self.await_note(notes.add(|_| Note::End { is_all_stored })).await;
@@ -95,6 +131,11 @@ impl Spool {
         let ((encoded, last), began) = (notes.take(), Instant::now());
         let goes_on = writer.write(&encoded);
         self.is_slow.store(began.elapsed() > SLOW_WRITE, Relaxed);
+        if !writer.has_failed {
+            self.refused_from.store(0, Relaxed);
+        } else if self.refused_from.load(Relaxed) == 0 {
+            self.refused_from.store(*self.written.borrow() + 1, Relaxed);
+        }
         self.written.send_replace(last);
         goes_on
     }
@@ -123,6 +164,7 @@ impl Writer {
             account,
             bytes_max: (reserve_bytes as usize / RESERVE_DIVISOR)
                 .clamp(SLACK_BYTES, EVENT_BYTES_MAX),
+            newest_in_file: unstored.newest(),
             unstored,
             file: None,
             has_failed: false,
@@ -158,10 +200,11 @@ impl Writer {
                 tracing::warn!("a crash would drop the latest calls from the audit trail: {error}")
             });
             self.give_up_file();
-            // The log takes pages, and the file cannot say which of its events it has.
-            if has_stored {
+            if has_stored && self.unstored.sheets.keys().all(|&it| it > self.newest_in_file) {
                 _ = fs::remove_file(self.folder.join(UNSTORED));
             }
+        } else if !self.has_failed {
+            self.newest_in_file = self.unstored.newest();
         }
         if end.is_some() && self.has_failed {
             self.write_into_ballast();
@@ -173,7 +216,7 @@ impl Writer {
         end.is_none()
     }
 
-    /// What it has so far stays, for as long as the log takes no page.
+    /// What it has so far stays, until the log has all of that.
     fn give_up_file(&mut self) {
         (self.file, self.has_failed) = (None, true);
         _ = fs::remove_file(self.folder.join(UNFINISHED));
@@ -246,6 +289,9 @@ fn read(mut file: File, keyring: &Keyring) -> io::Result<Vec<u8>> {
 
 #[cfg(test)]
 mod tests {
+    use std::cmp::Reverse;
+
+    use futures_util::future::join;
     use trail::{Outcome, Recorder};
 
     use super::*;
@@ -327,6 +373,85 @@ mod tests {
         run.0.notes().add(|_| Note::Stored { page: 1 });
         run.1.write(&run.0.notes().take().0);
         assert_eq!(Run::begin(&folder).calls(), 0, "a stored call came back");
+    }
+
+    /// Before the upgrade, two clients share a page. The disk refuses the file after their first calls,
+    /// or else after the page has its id. Returns whose calls a search shows after a crash.
+    async fn calls_after_a_crash(
+        has_id: bool,
+        sent_count: usize,
+        confirmed_count: usize,
+    ) -> String {
+        let (folder, spool) = (tempfile::tempdir().unwrap(), Spool::default());
+        let Run(recorder, mut writer) = Run::begin(&folder);
+        let notes = recorder.notes();
+        for client in ["ward", "lab"] {
+            recorder.book(Who { client: client.into(), key_id: 1 }).note("Range", Outcome::Ok);
+            spool.pass_on(notes, &mut writer);
+        }
+        let refuse = |writer: &mut Writer| {
+            fs::create_dir_all(folder.path().join(UNFINISHED)).unwrap();
+            let read_only = File::open(folder.path().join(UNSTORED)).unwrap();
+            writer.file.as_mut().unwrap().file = read_only;
+        };
+        if !has_id {
+            refuse(&mut writer);
+        }
+        spool.is_slow.store(false, Relaxed);
+        let naming = spool.name_pages(notes, "k", Page::lay_out(recorder.take(0), false), false);
+        let (mut log, _) = join(naming, async { spool.pass_on(notes, &mut writer) }).await;
+        if has_id {
+            assert_eq!(log.len(), 1);
+            refuse(&mut writer);
+        }
+        log.truncate(sent_count);
+        for &(page, _) in log.iter().take(confirmed_count) {
+            notes.add(|_| Note::Stored { page });
+            spool.pass_on(notes, &mut writer);
+        }
+        if confirmed_count >= 2 {
+            assert!(writer.unstored.pages.is_empty() && !folder.path().join(UNSTORED).exists());
+        }
+
+        let Run(next, writer) = Run::begin(&folder);
+        let (sent, unsent) = next.adopt(&writer.unstored);
+        let alone = unsent.into_iter().map(|it| vec![it]);
+        log.extend(sent.into_iter().chain(alone.map(|it| (Page::id_of("k", &it, true), it))));
+        // The first page of each origin's highest rank counts.
+        log.sort_by_key(|it| Reverse(it.0));
+        log.dedup_by_key(|it| it.0 >> u32::BITS);
+        let mut clients =
+            Vec::from_iter(log.iter().flat_map(|it| &it.1).map(|it| &*it.who().client));
+        clients.sort();
+        clients.join(" ")
+    }
+
+    /// UE1
+    #[tokio::test(start_paused = true)]
+    async fn a_crash_on_a_full_disk_with_pages_under_way_lists_each_call_once() {
+        for has_id in [true, false] {
+            for (sent, confirmed) in [(0, 0), (1, 0), (2, 0), (1, 1), (2, 1), (2, 2)] {
+                let calls = calls_after_a_crash(has_id, sent, confirmed).await;
+                assert_eq!(
+                    calls, "lab ward",
+                    "has id: {has_id}, {sent} sent, {confirmed} confirmed"
+                );
+            }
+        }
+    }
+
+    /// UE1
+    #[test]
+    fn a_refused_file_stays_while_the_log_lacks_one_of_its_calls() {
+        let folder = tempfile::tempdir().unwrap();
+        (0..2).for_each(|_| Run::begin(&folder).call("Range"));
+        fs::create_dir(folder.path().join(UNFINISHED)).unwrap();
+        let mut run = Run::begin(&folder);
+        run.0.notes().add(|_| Note::Sent { page: 1, sheets: vec![1] });
+        run.0.notes().add(|_| Note::Stored { page: 1 });
+        run.1.write(&run.0.notes().take().0);
+        assert_eq!(run.calls(), 1);
+        assert!(Run::begin(&folder).1.unstored.sheets.contains_key(&2), "a call was dropped");
     }
 
     #[test]

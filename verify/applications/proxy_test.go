@@ -7,14 +7,18 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net"
 	"os"
 	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
 	"blindlog/verify/cluster"
@@ -25,12 +29,17 @@ func throughProxy(t *testing.T, c *cluster.Cluster) *clientv3.Client {
 	for _, keeper := range c.Keepers() {
 		endpoints = append(endpoints, "https://"+keeper.Client)
 	}
+	return startProxy(t, "--endpoints="+strings.Join(endpoints, ","),
+		"--cacert="+c.PKI("ca.pem"), "--cert="+c.PKI("client.pem"), "--key="+c.PKI("client-key.pem"))
+}
+
+func startProxy(t *testing.T, flags ...string) *clientv3.Client {
 	port, _, release, err := cluster.ReservePorts()
 	must(t, err)
 	t.Cleanup(release)
 	address := fmt.Sprint("127.0.0.1:", port)
-	proxy := exec.Command("etcd", "grpc-proxy", "start", "--endpoints="+strings.Join(endpoints, ","), "--listen-addr="+address,
-		"--advertise-client-url="+address, "--cacert="+c.PKI("ca.pem"), "--cert="+c.PKI("client.pem"), "--key="+c.PKI("client-key.pem"))
+	proxy := exec.Command("etcd", "grpc-proxy", "start", "--listen-addr="+address, "--advertise-client-url="+address)
+	proxy.Args = append(proxy.Args, flags...)
 	proxy.Dir, proxy.SysProcAttr = t.TempDir(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	must(t, proxy.Start())
 	t.Cleanup(func() {
@@ -98,6 +107,61 @@ func TestACompactBehindTheProxyCostsNoOtherShardItsHistory(t *testing.T) {
 	_, inShard1 := direct.Get(bounded(t), key, clientv3.WithRev(last-1))
 	if inShard0 != nil || !errors.Is(inShard1, rpctypes.ErrCompacted) {
 		t.Errorf("after a Compact of shard 1, past reads got %v in shard 0, and %v in shard 1", inShard0, inShard1)
+	}
+}
+
+// K196: the wait for a proxy's probe is a floor under every try, so one quicker try shows that there
+// is none. A slow machine only needs more tries.
+func TestACompactOfGosClientWaitsForNoProxy(t *testing.T) {
+	t.Parallel()
+	const waitForAProbe = 250 * time.Millisecond
+	c := cluster.ForTest(t, cluster.Options{AsInit: true, Shards: 2})
+	await(t, func(ctx context.Context) error {
+		fresh := connect(t, c, c.Keepers()[0])
+		defer fresh.Close()
+		start := time.Now()
+		if _, err := fresh.Compact(ctx, math.MaxInt32); !errors.Is(err, rpctypes.ErrFutureRev) {
+			return fmt.Errorf("a Compact of a future revision got %v", err)
+		}
+		if took := time.Since(start); took >= waitForAProbe {
+			return fmt.Errorf("every Compact on a new connection waited, the last for %v", took)
+		}
+		return nil
+	})
+}
+
+type compactsHeaders struct {
+	etcdserverpb.UnimplementedKVServer
+	seen chan metadata.MD
+}
+
+func (it *compactsHeaders) Compact(ctx context.Context, _ *etcdserverpb.CompactionRequest) (*etcdserverpb.CompactionResponse, error) {
+	headers, _ := metadata.FromIncomingContext(ctx)
+	it.seen <- headers
+	return &etcdserverpb.CompactionResponse{}, nil
+}
+
+// K196: a keeper relies on this, when it lets only such a Compact wait for the proxy's probe.
+func TestTheProxysCompactLacksTheHeaderOfGosClient(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	server, kv := grpc.NewServer(), &compactsHeaders{seen: make(chan metadata.MD, 1)}
+	etcdserverpb.RegisterKVServer(server, kv)
+	go server.Serve(listener)
+	defer server.Stop()
+	endpoint := "http://" + listener.Addr().String()
+	direct, err := cluster.Connect(nil, endpoint)
+	must(t, err)
+	defer direct.Close()
+	for _, client := range []*clientv3.Client{direct, startProxy(t, "--endpoints="+endpoint)} {
+		_, err := client.Compact(bounded(t), 1)
+		must(t, err)
+		headers := <-kv.seen
+		hasVersion := len(headers["client-api-version"]) > 0
+		if hasVersion != (client == direct) || !strings.Contains(fmt.Sprint(headers["user-agent"]), "grpc-go") {
+			t.Errorf("a Compact (direct: %v) had the headers %v", client == direct, headers)
+		}
 	}
 }
 

@@ -12,10 +12,11 @@ use tonic::Status;
 use crate::Api;
 use crate::connection::Connection;
 use crate::metadata::{Metadata, NamedShard, SHARD};
+use crate::watch::Library;
 
 const NAMES: [&str; 3] = ["blindlog-request-id", SHARD, "blindlog-user"];
 
-/// It delays a Compact that is sent to a keeper itself too, on a connection that is so new.
+/// It delays the Compact of any program that is [`Library::Bare`], on a connection that is so new.
 const COMPACT_PATIENCE: Duration = Duration::from_millis(250);
 
 /// Marks a call that has its shard only in its token.
@@ -57,7 +58,10 @@ impl Connection {
             _ if self.api.cluster.shards().len() == 1 => false,
             NamedShard::InToken(_) => true,
             NamedShard::None => {
-                metadata.library.may_be_proxy() && self.has_key_of_proxy(COMPACT_PATIENCE).await
+                // Only a call with the proxy's own headers can have overtaken its probe.
+                let is_bare = metadata.library == Library::Bare;
+                let patience = if is_bare { COMPACT_PATIENCE } else { Duration::ZERO };
+                metadata.library.may_be_proxy() && self.has_key_of_proxy(patience).await
             }
             NamedShard::Number(_) | NamedShard::Unreadable => false,
         };

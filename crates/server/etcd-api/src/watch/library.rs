@@ -31,7 +31,7 @@ pub enum Library {
     Unknown,
     /// Either such a proxy, or a program that speaks gRPC by itself and expects etcd's answers.
     Bare,
-    /// `etcd grpc-proxy`. Its headers are those of Go's client, and any library may be behind it.
+    /// `etcd grpc-proxy`. By its headers alone it is `Bare`, and any library may be behind it.
     Proxy,
 }
 
@@ -43,14 +43,14 @@ impl Library {
             agent if agent.contains("grpc-java") => Self::Java,
             agent if agent.contains("grpc-node") => Self::Node,
             agent if agent.contains("tonic") || agent == GATEWAY_AGENT => Self::Sound,
-            // Go's client adds this to every call.
+            // Go's client adds this to every call, in an interceptor that `etcd grpc-proxy` replaces.
             _ if headers.contains_key("client-api-version") => Self::Sound,
             agent if agent.is_empty() || agent.contains("grpc-go") => Self::Bare,
             _ => Self::Unknown,
         }
     }
 
-    /// Whether `etcd grpc-proxy` has these headers.
+    /// Whether a call with the certificate of `etcd grpc-proxy` is taken for the proxy's.
     pub fn may_be_proxy(self) -> bool {
         matches!(self, Self::Sound | Self::Bare)
     }

@@ -104,7 +104,7 @@ impl Connection {
 }
 
 /// Whether this is the watch by which the proxy notices a lost leader. Nothing else in its calls
-/// differs from those of Go's client. Its `--namespace` goes before the key.
+/// differs from those of other Go programs. Its `--namespace` goes before the key.
 pub fn is_its_probe(watch: &WatchCreateRequest) -> bool {
     watch.key.ends_with(b"__lostleader") && watch.start_revision == AHEAD_OF_ALL
 }

@@ -10,7 +10,7 @@ All on one machine of 32 cores, with a load of 50 to 400, so short time limits s
 | The same, seed 2 | 8bee0a86 | 121 scenarios, 2,392,831 requests. 103 held, and 1 broke. A11 is [PC5](bugs/the-backlog-of-a-cut.md): after a cap on all keepers, the usual latency took 2.5 and 7 s to return, not 2. |
 | Its five `upgrade-*` scenarios, from a8e91248 and from 695f1ae6 | fb0884cd | All ten runs passed. |
 | `verify/kubernetes/run`, one shard | 3ce4d0e7 and 8bee0a86 | Passed. |
-| The same, four shards | 3ce4d0e7 and 8bee0a86 | The API server and the cacher passed. `TestCompact` failed both times, and two cases of `TestWatch` the first time. Each ran out of a short wait. Run alone on that crowded machine, `TestCompact` failed 9 times of 10, and 7 of 10 with 695f1ae6. |
+| The same, four shards | 3ce4d0e7 and 8bee0a86 | The API server and the cacher passed. `TestCompact` failed both times, and two cases of `TestWatch` the first time. Each ran out of a short wait. `TestCompact`'s failure was a bug, [K196](bugs/a-compact-waited-for-a-proxy.md), which the crowd hid: alone there it failed 9 times of 10, and 7 of 10 with 695f1ae6. On a quiet machine it later failed 5 of 5, and passed 5 of 5 with 695f1ae6. |
 | The README's `dev`, `put`, `kill` and `get` in a fresh clone | 8bee0a86 | As described. |
 
 The promise check took every earlier release for one that must refuse the folders at once. 0.2.0 may go back until `upgrade`, so the check now takes that step first.

@@ -189,6 +189,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [K169: metadata of over 64 KiB gets a bare HTTP 431](a-bare-431.md)
 - [A large `batch_bytes_max` stopped the log for good (TG5)](a-batch-larger-than-a-frame.md)
 - [CO1: a leader exited when one block of its index was not in memory](a-cold-block-stopped-the-leader.md)
+- [K196: a Compact of Go's client waited for a proxy](a-compact-waited-for-a-proxy.md)
 - [After one compacted watch, later ones behind `etcd grpc-proxy` were silent (TP7)](a-compacted-watch-in-the-proxy.md)
 - [A crash could leave no mark in the audit trail (K109b)](a-crash-without-a-mark.md)
 - [K167b: a quota from an edit that was declined stopped puts](a-declined-quota-stops-puts.md)

@@ -16,7 +16,7 @@ Reading a watch's shard from there would be worse: the proxy merges watchers by 
 
 **Tests.** `TestACompactBehindTheProxyCostsNoOtherShardItsHistory`, `TestAWatchOfOneShardBehindTheProxyIsAnswered` and `TestAKeeperWithoutASeatKnowsTheProxy`.
 
-**Cost.** The proxy drops the reason for a cancellation. A Go program that shares the proxy's certificate is answered in the same ways. On a new connection, its Compact without a shard waits 250 ms, and the cancellation of a watch with the proxy's options 2 s.
+**Cost.** The proxy drops the reason for a cancellation. A Go program that shares the proxy's certificate is answered in the same ways. On a new connection, the cancellation of a watch with the proxy's options waits 2 s. A Compact without a shard waits 250 ms there, but [no longer that of etcd's own client](a-compact-waited-for-a-proxy.md).
 
 ## What is still open
 

@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -53,18 +54,36 @@ func unheardFullLeader(t *testing.T, tuning map[string]any, afterTheCut func(*tr
 		unfitSetQuota(t, here, "64MiB")
 		unheardLead(t, here, there)
 		afterTheCut(t, here[0])
-		for number, value := 0, string(make([]byte, 1<<20)); ; number++ {
-			t.Require(number < 100, "the quota is never used up")
-			ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
-			_, err := t.ClientOf(here[0]).Put(ctx, fmt.Sprint(t.Partitions[0], "archive/", number), value)
-			cancel()
-			if err != nil && strings.Contains(err.Error(), "database space exceeded") {
-				break
-			}
-		}
+		stop := keepFull(t, here[0])
+		defer stop()
 		unfitRequireService(t, there)
+		stop()
 		unfitSetQuota(t, here, "1TiB")
 	})
+}
+
+// keepFull returns at the leader's first refusal for want of space. Cleaning can then free enough to end the
+// shortage within a moment, which is worth no election. So the puts go on until `stop`.
+func keepFull(t *trial.Trial, leader *cluster.Node) (stop func()) {
+	client, number, value := t.ClientOf(leader), 0, string(make([]byte, 1<<20))
+	ctx, cancel := context.WithCancel(context.Background())
+	isRefused := func() bool {
+		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+		defer cancel()
+		_, err := client.Put(ctx, fmt.Sprint(t.Partitions[0], "archive/", number), value)
+		number++
+		return err != nil && strings.Contains(err.Error(), "database space exceeded")
+	}
+	for !isRefused() {
+		t.Require(number < 100, "the quota is never used up")
+	}
+	var puts sync.WaitGroup
+	puts.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+			isRefused()
+		}
+	})
+	return func() { cancel(); puts.Wait() }
 }
 
 // Each sync of site-b's keeper takes 0.4 s.

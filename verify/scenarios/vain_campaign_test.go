@@ -3,9 +3,6 @@
 package scenarios
 
 import (
-	"context"
-	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -25,18 +22,12 @@ func TestAFullLeaderIsReplacedByAnUnheardKeeperThatHasTriedInVain(t *testing.T) 
 		unheardLead(t, here, there)
 		t.Sever(there, t.Zones("provider-a"))
 		mend := slowDisk{sync: never}.inflict(t, hung)
-		for number, value := 0, string(make([]byte, 1<<20)); ; number++ {
-			t.Require(number < 100, "the quota is never used up")
-			ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
-			_, err := t.ClientOf(here[0]).Put(ctx, fmt.Sprint(t.Partitions[0], "archive/", number), value)
-			cancel()
-			if err != nil && strings.Contains(err.Error(), "database space exceeded") {
-				break
-			}
-		}
+		stop := keepFull(t, here[0])
+		defer stop()
 		time.Sleep(20 * time.Second)
 		mend()
 		unfitRequireService(t, there)
+		stop()
 		unfitSetQuota(t, here, "1TiB")
 	})
 }

@@ -197,6 +197,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [A Lock that had failed took the lock (AP6, US3, AD3)](a-failed-lock-was-held.md)
 - [A failed look for a file was taken for its absence](a-failed-look-was-taken-for-an-absence.md)
 - [One failed read cleared a liar (TG4)](a-failed-read-cleared-a-liar.md)
+- [One failed read dropped calls from the audit trail (UF1)](a-failed-read-dropped-audited-calls.md)
 - [AD1: one failed read cost a keeper its keyring](a-failed-read-replaced-the-keyring.md)
 - [VA3, VA4, VA5, VA6: a read that failed for a moment destroyed sound data](a-failed-read-was-taken-for-damage.md)
 - [A JSON renewal that failed had the status 200 (AP13 = US7)](a-failed-renewal-was-200.md)

@@ -89,13 +89,13 @@ impl Failures {
 }
 
 impl Scribe {
-    pub async fn start(host: Host, flushes: Flushes) -> std::io::Result<Self> {
+    pub async fn start(host: Host, flushes: Flushes) -> anyhow::Result<Self> {
         let (identity, keyring) = (host.identity(), host.keyring().clone());
         let folder = identity.cluster().data_dir(&identity.node().name);
         let reserve_bytes = identity.tuning().reserve_bytes;
         let account = host.account().clone();
         let writer =
-            off_thread(move || Writer::open(folder, keyring, account, reserve_bytes)).await;
+            off_thread(move || Writer::open(folder, keyring, account, reserve_bytes)).await?;
         let (sent, unsent) = host.recorder().adopt(&writer.unstored);
         flushes.spool.start(writer, host.clone())?;
         let task = tokio::spawn(run(host.clone(), flushes.clone(), sent, unsent));

@@ -10,11 +10,12 @@ use std::cell::RefCell;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
+use anyhow::Context;
 use keeper_server::Host;
 use segments::{Cipher, Keyring};
 use store::Account;
@@ -142,23 +143,29 @@ impl Spool {
 }
 
 impl Writer {
-    /// With what the last run has left. A file that cannot be read counts as lost.
-    pub fn open(folder: PathBuf, keyring: Keyring, account: Account, reserve_bytes: u64) -> Self {
+    /// With what the last run has left. If it cannot read that, it has changed nothing.
+    pub fn open(
+        folder: PathBuf,
+        keyring: Keyring,
+        account: Account,
+        reserve_bytes: u64,
+    ) -> anyhow::Result<Self> {
         let mark = folder.join(UNBROKEN);
-        let since = fs::read_to_string(&mark).ok().and_then(|it| it.parse().ok());
-        let mut since =
-            since.filter(|_| fs::remove_file(mark).and_then(|()| folders::sync(&folder)).is_ok());
+        let notes = read_left(&folder.join(UNSTORED), |it| read(File::open(it)?, &keyring))?;
+        let since = read_left(&mark, |it| fs::read(it))?;
+        let mut since = (since.and_then(|it| str::from_utf8(&it).ok()?.parse().ok()))
+            .filter(|_| fs::remove_file(mark).and_then(|()| folders::sync(&folder)).is_ok());
         let mut unstored = Unstored::default();
-        match File::open(folder.join(UNSTORED)).and_then(|it| read(it, &keyring)) {
-            Ok(notes) if !notes.is_empty() => Note::all(&notes).for_each(|it| unstored.apply(it)),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            _ => since = None,
+        match notes {
+            Some(notes) if notes.is_empty() => since = None,
+            Some(notes) => Note::all(&notes).for_each(|it| unstored.apply(it)),
+            None => {}
         }
         // A run that had no calls leaves no trace.
         if unstored.sheets.values().all(|it| it.0 == Who::default()) {
             unstored = Unstored::default();
         }
-        Self {
+        Ok(Self {
             folder,
             keyring,
             account,
@@ -169,7 +176,7 @@ impl Writer {
             file: None,
             has_failed: false,
             unbroken_since: since.unwrap_or(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()),
-        }
+        })
     }
 
     /// Returns false after the last note.
@@ -273,6 +280,24 @@ fn first_position(file: &File) -> io::Result<(u64, u32)> {
     Ok((metadata.ino() ^ born.unwrap_or_default().as_nanos() as u64, 0))
 }
 
+/// None if the last run has left no such file. A read that fails says nothing about the bytes.
+fn read_left(
+    path: &Path,
+    read: impl Fn(&Path) -> io::Result<Vec<u8>>,
+) -> anyhow::Result<Option<Vec<u8>>> {
+    match store::retry_read(|| descriptors::wait_for(|| read(path))) {
+        // A folder in its place has no bytes to lose.
+        Err(error) if error.kind() == io::ErrorKind::IsADirectory => Ok(Some(Vec::new())),
+        bytes => folders::if_present(bytes).with_context(|| {
+            format!(
+                "cannot read {}. It is left as it is. If it is lost for good, delete it and any \
+                 {UNBROKEN}: the audit trail may then lack this keeper's last calls",
+                path.display()
+            )
+        }),
+    }
+}
+
 /// The notes before the first block that is torn.
 fn read(mut file: File, keyring: &Keyring) -> io::Result<Vec<u8>> {
     let (mut blocks, mut notes, mut next) = (Vec::new(), Vec::new(), first_position(&file)?);
@@ -298,10 +323,13 @@ mod tests {
 
     struct Run(Recorder, Writer);
 
+    fn open(folder: &tempfile::TempDir) -> anyhow::Result<Writer> {
+        Writer::open(folder.path().into(), Keyring::default(), Account::default(), 0)
+    }
+
     impl Run {
         fn begin(folder: &tempfile::TempDir) -> Self {
-            let writer =
-                Writer::open(folder.path().into(), Keyring::default(), Account::default(), 0);
+            let writer = open(folder).unwrap();
             let recorder = Recorder::default();
             recorder.notes().begin(&writer.unstored, usize::MAX);
             Self(recorder, writer)
@@ -338,6 +366,34 @@ mod tests {
         fs::copy(&path, folder.path().join("copy")).unwrap();
         fs::rename(folder.path().join("copy"), &path).unwrap();
         assert_eq!(Run::begin(&folder).calls(), 0);
+    }
+
+    /// UF1. Reading a process's memory at address 0 fails as a disk does.
+    fn start_while_unreadable(name: &str) {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join(UNBROKEN), "7").unwrap();
+        let mut run = Run::begin(&folder);
+        run.call("Range");
+        run.end();
+        let [path, aside] = [name, "aside"].map(|it| folder.path().join(it));
+        fs::rename(&path, &aside).unwrap();
+        std::os::unix::fs::symlink("/proc/self/mem", &path).unwrap();
+        let error = open(&folder).err().expect("it went on without the file");
+        assert!(error.to_string().starts_with(&format!("cannot read {}", path.display())));
+        fs::rename(aside, path).unwrap();
+        let run = Run::begin(&folder);
+        assert_eq!((run.calls(), run.1.unbroken_since), (1, 7));
+    }
+
+    #[test]
+    fn a_start_that_cannot_read_the_calls_changes_nothing() {
+        start_while_unreadable(UNSTORED);
+    }
+
+    /// A mark that stayed through a run would hide that run's crash.
+    #[test]
+    fn a_start_that_cannot_read_the_mark_changes_nothing() {
+        start_while_unreadable(UNBROKEN);
     }
 
     /// TR3

@@ -201,6 +201,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [AD1: one failed read cost a keeper its keyring](a-failed-read-replaced-the-keyring.md)
 - [VA3, VA4, VA5, VA6: a read that failed for a moment destroyed sound data](a-failed-read-was-taken-for-damage.md)
 - [A JSON renewal that failed had the status 200 (AP13 = US7)](a-failed-renewal-was-200.md)
+- [A failed `stat` erased a keeper's store (UF2)](a-failed-stat-erased-a-store.md)
 - [K187: a candidate fetches again what it was being fed](a-feed-to-a-candidate.md)
 - [DF4: nothing was saved on a file system that reports no size](a-file-system-without-a-size.md)
 - [The Go example gave up new leases at a frozen keeper (TP3)](a-first-renewal-in-go.md)

@@ -45,9 +45,17 @@ pub fn entries(folder: &Path) -> io::Result<Vec<DirEntry>> {
 
 /// Returns the folders that have a new entry.
 fn create_all(path: &Path, mode: u32) -> io::Result<Vec<&Path>> {
-    let missing = path.ancestors().take_while(|it| !it.is_dir());
-    let parents = missing.filter_map(Path::parent).collect();
-    DirBuilder::new().recursive(true).mode(mode).create(path)?;
+    let mut parents = Vec::new();
+    for level in path.ancestors() {
+        if if_present(level.metadata())?.is_some_and(|it| it.is_dir()) {
+            break;
+        }
+        parents.extend(level.parent());
+    }
+    // The builder reports a folder that it fails to look at as a file in the way, which is damage.
+    if !parents.is_empty() {
+        DirBuilder::new().recursive(true).mode(mode).create(path)?;
+    }
     Ok(parents)
 }
 
@@ -73,6 +81,16 @@ mod tests {
         std::os::unix::fs::symlink(&failing, &failing).unwrap();
         assert!(!exists(&absent).unwrap() && entries(&absent).unwrap().is_empty());
         assert!(exists(&failing).is_err() && entries(&failing).is_err());
+    }
+
+    /// UF2
+    #[test]
+    fn a_folder_that_cannot_be_looked_at_is_no_file_in_the_way() {
+        let root = tempfile::tempdir().unwrap();
+        let failing = root.path().join("failing");
+        std::os::unix::fs::symlink(&failing, &failing).unwrap();
+        let error = create(&failing, PRIVATE).unwrap_err();
+        assert_eq!(error.kind(), failing.metadata().unwrap_err().kind());
     }
 
     #[test]

@@ -126,13 +126,18 @@ func TestEveryExampleCopesWithAnAwkwardKeeper(t *testing.T) {
 			go server.Serve(listener)
 			defer server.Stop()
 
-			const script = `tar -C ../../examples/clients --exclude=target --exclude=node_modules --exclude=__pycache__ -c . | tar -C "$1" -x
-				cp "testdata/$2" "$1/$3" && exec timeout 280 "$1/run" "$4"`
-			program := exec.Command("sh", "-c", script, "sh", t.TempDir(), files[0], files[1], example)
-			program.Env = append(variables(c, "https://"+down.Client, "https://"+listener.Addr().String()), "CARGO_TARGET_DIR="+t.TempDir())
-			if output, err := program.CombinedOutput(); err != nil {
-				t.Errorf("%v: %s", err, output)
-			}
+			runInPlaceOf(t, example, files, variables(c, "https://"+down.Client, "https://"+listener.Addr().String()))
 		})
+	}
+}
+
+// runInPlaceOf runs an example whose second file is replaced by the first, from testdata.
+func runInPlaceOf(t *testing.T, example string, files [2]string, environment []string) {
+	const script = `tar -C ../../examples/clients --exclude=target --exclude=node_modules --exclude=__pycache__ -c . | tar -C "$1" -x
+		cp "testdata/$2" "$1/$3" && exec timeout 280 "$1/run" "$4"`
+	program := exec.Command("sh", "-c", script, "sh", t.TempDir(), files[0], files[1], example)
+	program.Env = append(environment, "CARGO_TARGET_DIR="+t.TempDir())
+	if output, err := program.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, output)
 	}
 }

@@ -133,3 +133,47 @@ func TestCreatedIsBelowTheBacklogOfAWatchThatMayHaveComeThroughAProxy(t *testing
 		t.Errorf("behind etcd's proxy, a watch from %d was told %v", first.Header.Revision, told)
 	}
 }
+
+// UG2: the proxy joins a cancelled watch to a live one of its range. It does so in the background, and may skip it.
+func TestACancelledWatchBehindTheProxyGetsNoEvents(t *testing.T) {
+	c := cluster.ForTest(t, cluster.Options{})
+	client := connect(t, c, c.Keepers()[0])
+	proxied := throughGRPCProxy(t, c, client.Endpoints()[0])
+	for range 4 {
+		_, err := client.Put(patiently(t), "old", "")
+		must(t, err)
+	}
+	_, err := proxied.Compact(patiently(t), 5)
+	must(t, err)
+	for round := range 50 {
+		key := fmt.Sprint("k", round)
+		call, err := pb.NewWatchClient(proxied.ActiveConnection()).Watch(patiently(t))
+		must(t, err)
+		cancelled := map[int64]bool{}
+		await := func(isAwaited func(*pb.WatchResponse) bool) {
+			// The live watch can also be joined to the other, and be cancelled with it.
+			for len(cancelled) < 2 {
+				told, err := call.Recv()
+				if must(t, err); cancelled[told.WatchId] && len(told.Events) > 0 {
+					t.Fatal("a cancelled watch got an event")
+				}
+				if told.CompactRevision != 0 {
+					cancelled[told.WatchId] = true
+				}
+				if isAwaited(told) {
+					return
+				}
+			}
+		}
+		for _, start := range []int64{0, 2} {
+			must(t, call.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{
+				CreateRequest: &pb.WatchCreateRequest{Key: []byte(key), StartRevision: start}}}))
+			await(func(told *pb.WatchResponse) bool { return start == 0 || told.CompactRevision != 0 })
+		}
+		for range 10 {
+			_, err := client.Put(patiently(t), key, "")
+			must(t, err)
+			await(func(told *pb.WatchResponse) bool { return len(told.Events) > 0 })
+		}
+	}
+}

@@ -5,7 +5,7 @@ import { readFileSync } from "node:fs";
 
 import { connectivityState, InterceptingCall, status } from "@grpc/grpc-js";
 import { DelegateBackoff, handleWhen, retry } from "cockatiel";
-import { Etcd3, isRecoverableError } from "etcd3";
+import { Etcd3, EtcdLeaseInvalidError, isRecoverableError } from "etcd3";
 import { GRPCDeadlineExceededError, GRPCResourceExhastedError, GRPCUnavailableError, GRPCUnknownError } from "etcd3";
 // It carries its time, so a try that comes too late is refused.
 import { v7 as uuid7 } from "uuid";
@@ -15,6 +15,7 @@ const PATIENCE_MS = 300_000;
 const TRY_MS = 10_000;
 const CONNECT_MS = 5000;
 const SHUNNED_MS = 1000;
+const RENEWAL_MS = 1000;
 
 // The id of the call that is being tried, when to give up on it, and how long a try may take.
 const current = new AsyncLocalStorage();
@@ -89,6 +90,60 @@ function withConnectLimit(call) {
   });
 }
 
+// Sends a renewal that goes unanswered to the other keepers too. The call stays, since its link may only be slow.
+function withOtherKeepers(call, hosts) {
+  return intercepted(call, (options, nextCall) => {
+    let metadata, caller, overdue;
+    let others = [];
+    function stopWaiting() {
+      clearTimeout(overdue);
+      overdue = undefined;
+      for (const other of others) other.removeAllListeners("data").cancel();
+      others = [];
+    }
+    function repeat(renewal) {
+      const stubs = hosts.filter((it) => !it.closed).map((it) => it.getServiceClient("Lease"));
+      for (const stub of stubs.filter((it) => it.getChannel().getTarget() !== call.channel.getTarget())) {
+        const other = stub.leaseKeepAlive(metadata.clone(), { isRepeat: true, deadline: Date.now() + TRY_MS });
+        other.on("error", () => {});
+        other.on("data", (answer) => (stopWaiting(), caller.onReceiveMessage(answer)));
+        other.write(renewal);
+        others.push(other);
+      }
+    }
+    return new InterceptingCall(nextCall(options), {
+      start(given, listener, next) {
+        [metadata, caller] = [given, listener];
+        const pass = (it, on) => (stopWaiting(), on(it));
+        next(given, { onReceiveMessage: pass, onReceiveStatus: pass });
+      },
+      sendMessage(renewal, next) {
+        overdue ??= setTimeout(() => ((overdue = undefined), repeat(renewal)), RENEWAL_MS).unref();
+        next(renewal);
+      },
+    });
+  });
+}
+
+// `etcd grpc-proxy` can send events for a watch that it has cancelled, and the library would then end the process.
+function withoutLeftovers(call) {
+  return intercepted(call, (options, nextCall) => {
+    const [stream, open] = [nextCall(options), new Set()];
+    function start(metadata, caller, next) {
+      function onReceiveMessage(response) {
+        const id = response.watch_id;
+        if (response.created) open.add(id);
+        const isWanted = open.has(id) || id === "-1";
+        if (response.canceled) open.delete(id);
+        // The caller asks for the next response only once it has had one.
+        isWanted ? caller.onReceiveMessage(response) : stream.startRead();
+      }
+      next(metadata, { ...caller, onReceiveMessage });
+    }
+    return new InterceptingCall(stream, { start });
+  });
+}
+
 function withId(call) {
   const [{ id }, deadline] = [current.getStore(), endOfTry(call.callOptions)];
   const start = (metadata, listener, next) => {
@@ -101,16 +156,37 @@ function withId(call) {
   return intercepted(call, (options, nextCall) => new InterceptingCall(nextCall(options), { start }), { deadline });
 }
 
-// A single renewal is a stream, which the library does not try again.
-function withRenewals(space) {
+// The library's `lease.put` drops its caller's options, and so its request id.
+function withOptions(put, lease) {
+  put.kv.client.exec = (...call) =>
+    lease.pool.exec(...call).catch((error) => {
+      if (error instanceof EtcdLeaseInvalidError) lease.emitLoss(error);
+      throw error;
+    });
+  return put;
+}
+
+// The grant goes on if this caller's deadline ends first.
+function granted(lease, deadline = Infinity) {
+  const leftMs = deadline - Date.now();
+  if (leftMs > PATIENCE_MS) return lease.grant();
+  return new Promise((resolve, reject) => {
+    const late = setTimeout(reject, Math.max(leftMs, 0), new GRPCDeadlineExceededError("the lease is not granted yet"));
+    lease.grant().then(resolve, reject).finally(() => clearTimeout(late));
+  });
+}
+
+function withLeases(space) {
   const [newLease, newSpace] = [space.lease.bind(space), space.namespace.bind(space)];
-  space.namespace = (prefix) => withRenewals(newSpace(prefix));
+  space.namespace = (prefix) => withLeases(newSpace(prefix));
   space.lease = (...terms) => {
     const lease = newLease(...terms);
-    const renew = lease.keepaliveOnce.bind(lease);
+    const [put, renew] = [lease.put.bind(lease), lease.keepaliveOnce.bind(lease)];
+    lease.put = (key) => withOptions(put(key), lease);
+    // A single renewal is a stream, which the library does not try again.
     lease.keepaliveOnce = async (options) => {
       // It has had its tries, and would give each of these the same error.
-      await lease.grant();
+      await granted(lease, options?.deadline);
       return persist(() => renew({ ...options, deadline: endOfTry(options) }));
     };
     return lease;
@@ -122,11 +198,18 @@ function withRenewals(space) {
 export function connect() {
   const file = (name) => readFileSync(process.env[`ETCDCTL_${name}`]);
   const keepers = [];
+  function transformed(call) {
+    const { path, responseStream } = call.methodDefinition;
+    if (!responseStream) return withId(call);
+    if (path.endsWith("/Watch")) call = withoutLeftovers(call);
+    if (path.endsWith("/LeaseKeepAlive") && !call.callOptions.isRepeat) call = withOtherKeepers(call, client.pool.hosts);
+    return withConnectLimit(call);
+  }
   const client = new Etcd3({
     hosts: process.env.ETCDCTL_ENDPOINTS.split(","),
     credentials: { rootCertificate: file("CACERT"), privateKey: file("KEY"), certChain: file("CERT") },
     grpcOptions: {
-      callInvocationTransformer: (call) => (call.methodDefinition.responseStream ? withConnectLimit : withId)(call),
+      callInvocationTransformer: transformed,
       // With a limit, a write whose answer is larger would be applied and yet fail.
       "grpc.max_receive_message_length": -1,
       // Only pings tell a watch that its keeper has frozen.
@@ -139,5 +222,5 @@ export function connect() {
       host: () => shunning(keepers),
     },
   });
-  return withRenewals(client);
+  return withLeases(client);
 }

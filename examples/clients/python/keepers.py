@@ -2,7 +2,9 @@
 
 import itertools
 import os
+import queue
 import re
+import threading
 import time
 import uuid
 from collections.abc import Callable, Sequence
@@ -15,6 +17,7 @@ from etcd3 import etcdrpc
 
 # An id is remembered for ten minutes, so the tries must end well before that.
 PATIENCE_SECONDS, TRY_SECONDS = 300, 10
+RENEWAL_SECONDS = 1
 PASSING = {"UNAVAILABLE", "DEADLINE_EXCEEDED", "CANCELLED", "INTERNAL"}
 OPTIONS = [
     # With a limit, a write whose answer is larger would be applied and yet fail.
@@ -56,6 +59,40 @@ def unknown_outcome() -> Any:
     return grpc.aio.AioRpcError(grpc.StatusCode.DEADLINE_EXCEEDED, none, none, "the outcome is unknown")
 
 
+def renew(stubs: list[Any], renewals: list[Any], seconds: float, metadata: Metadata) -> Any:
+    """If the first keeper does not answer soon, the others are asked too. Its call stays, since it may only be slow."""
+    calls: list[Any] = []
+    outcomes: queue.SimpleQueue[Any] = queue.SimpleQueue()
+    end = time.monotonic() + seconds
+
+    def read(call: Any) -> None:
+        try:
+            outcomes.put(list(call))
+        except Exception as error:
+            outcomes.put(error)
+
+    def send(stub: Any) -> None:
+        calls.append(stub.LeaseKeepAlive(iter(renewals), end - time.monotonic(), metadata=metadata))
+        threading.Thread(target=read, args=(calls[-1],), daemon=True).start()
+
+    try:
+        send(stubs[0])
+        try:
+            outcome = outcomes.get(timeout=RENEWAL_SECONDS)
+        except queue.Empty:
+            for stub in stubs[1:]:
+                send(stub)
+            for _ in calls:
+                if isinstance(outcome := outcomes.get(), list):
+                    break
+    finally:
+        for call in calls:
+            call.cancel()
+    if isinstance(outcome, Exception):
+        raise outcome
+    return outcome
+
+
 class Once:
     """Stands in for a stub. It gives a call an id, and sends it to one keeper after another until it is answered."""
 
@@ -69,12 +106,12 @@ class Once:
             end, pause = time.monotonic() + min(timeout or PATIENCE_SECONDS, PATIENCE_SECONDS), 0.05
             try_seconds = TRY_SECONDS
             for turn in itertools.count(next(self.turns)):
-                send = getattr(self.stubs[turn % len(self.stubs)], method)
+                first = turn % len(self.stubs)
                 try:
                     seconds = min(try_seconds, end - time.monotonic())
                     if renewals is not None:
-                        return list(send(iter(renewals), seconds, metadata=metadata))
-                    return send(request, seconds, metadata=metadata)
+                        return renew(self.stubs[first:] + self.stubs[:first], renewals, seconds, metadata)
+                    return getattr(self.stubs[first], method)(request, seconds, metadata=metadata)
                 except grpc.RpcError as error:
                     if not is_passing(error):
                         raise
@@ -92,19 +129,60 @@ class Once:
 class Watches:
     """Stands in for the Watch stub. It makes each call at a keeper that has just answered."""
 
-    def __init__(self, clients: list[Any]) -> None:
-        self.first = clients[0]
+    def __init__(self, clients: list[Any], metadata: Metadata) -> None:
+        self.metadata, self.is_closed = metadata, False
+        self.call: Any = None
         self.channels = itertools.cycle([client.channel for client in clients])
 
     def Watch(self, requests: object, **_: object) -> Any:
         for channel in self.channels:
+            if self.is_closed:
+                # Nothing else ends the library's thread.
+                raise SystemExit
             try:
                 etcdrpc.ClusterStub(channel).MemberList(etcdrpc.MemberListRequest(), TRY_SECONDS)
             except grpc.RpcError as error:
                 time.sleep(0.2)
                 if is_passing(error):
                     continue
-            return etcdrpc.WatchStub(channel).Watch(requests, metadata=self.first.metadata)
+            self.call = etcdrpc.WatchStub(channel).Watch(requests, metadata=self.metadata)
+            if self.is_closed:
+                self.call.cancel()
+            return self.call
+
+    def close(self) -> None:
+        self.is_closed = True
+        if self.call is not None:
+            self.call.cancel()
+
+
+class Watchers:
+    """Stands in for the watcher. Metadata such as `blindlog-shard` holds for a whole call, so each has its own."""
+
+    def __init__(self, clients: list[Any]) -> None:
+        self.clients, self.lock, self.numbers = clients, threading.Lock(), itertools.count()
+        self.open: dict[int, tuple[Watches, Any]] = {}
+
+    def add_callback(self, *arguments: object, **options: object) -> int:
+        metadata = sorted(it for it in self.clients[0].metadata or () if it[0] != "blindlog-request-id")
+        with self.lock:
+            number = None
+            for other, (stub, watcher) in list(self.open.items()):
+                if stub.metadata == metadata:
+                    number = other
+                elif not watcher._callbacks:
+                    del self.open[other]
+                    stub.close()
+            if number is None:
+                number, stub = next(self.numbers), Watches(self.clients, metadata)
+                self.open[number] = stub, etcd3.watch.Watcher(stub, timeout=PATIENCE_SECONDS)
+            # Two calls may use the same id.
+            return number * 2**64 + int(self.open[number][1].add_callback(*arguments, **options))
+
+    def cancel(self, watch: int) -> None:
+        number, watch_id = divmod(watch, 2**64)
+        if found := self.open.get(number):
+            found[1].cancel(watch_id)
 
 
 def connect() -> Any:
@@ -123,5 +201,5 @@ def connect() -> Any:
     ]
     for stub in "kvstub", "leasestub", "clusterstub", "maintenancestub":
         setattr(clients[0], stub, Once([getattr(client, stub) for client in clients]))
-    clients[0].watcher = etcd3.watch.Watcher(Watches(clients), timeout=PATIENCE_SECONDS)
+    clients[0].watcher = Watchers(clients)
     return clients[0]

@@ -16,6 +16,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 )
@@ -73,6 +74,10 @@ func once(ctx context.Context, method string, request, reply any, conn *grpc.Cli
 		cancel()
 		if !isPassing(status.Convert(err)) {
 			return err
+		}
+		if conn.GetState() == connectivity.Shutdown {
+			// The client was closed, so no try can be answered.
+			stop()
 		}
 		if status.Code(err) == codes.DeadlineExceeded {
 			// It may be too large to cross its link in that time.

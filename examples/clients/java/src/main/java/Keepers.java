@@ -65,6 +65,11 @@ public class Keepers implements ClientInterceptor {
     return new UUID(high, random.getLeastSignificantBits());
   }
 
+  /** Whether the client was closed, so that no try can be answered. */
+  static boolean isClosed(Status status) {
+    return String.valueOf(status.getDescription()).startsWith("Channel shutdown");
+  }
+
   static Metadata.Key<String> key(String name) {
     return Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER);
   }
@@ -111,6 +116,8 @@ public class Keepers implements ClientInterceptor {
     final List<ClientCall<Q, A>> calls = new CopyOnWriteArrayList<>();
     Listener<A> caller;
     Metadata headers;
+    final Deadline end = Deadline.after(5, MINUTES);
+    Q unanswered;
     long answers;
     boolean isWaiting;
     boolean isEnding;
@@ -130,6 +137,7 @@ public class Keepers implements ClientInterceptor {
     public synchronized void sendMessage(Q renewal) {
       if (!isWaiting) {
         isWaiting = true;
+        unanswered = renewal;
         repeatLater(renewal, answers);
       }
       calls.forEach(call -> call.sendMessage(renewal));
@@ -166,8 +174,16 @@ public class Keepers implements ClientInterceptor {
 
             @Override
             public void onClose(Status status, Metadata trailers) {
-              if (wasLast(call)) {
-                caller.onClose(status, trailers);
+              Runnable close =
+                  () -> {
+                    if (wasLast(call, status)) {
+                      caller.onClose(status, trailers);
+                    }
+                  };
+              if (mayBeReplaced(status)) {
+                CompletableFuture.delayedExecutor(250, MILLISECONDS).execute(close);
+              } else {
+                close.run();
               }
             }
           },
@@ -207,8 +223,24 @@ public class Keepers implements ClientInterceptor {
       return true;
     }
 
-    synchronized boolean wasLast(ClientCall<Q, A> call) {
-      return calls.remove(call) && calls.isEmpty();
+    /** The library makes a failed call again, but not that of {@code keepAliveOnce}. */
+    synchronized boolean mayBeReplaced(Status status) {
+      boolean mayPass = Once.isPassing(status) && !isClosed(status) && !end.isExpired();
+      return mayPass && answers == 0 && !isEnding;
+    }
+
+    synchronized boolean wasLast(ClientCall<Q, A> call, Status status) {
+      if (!calls.remove(call) || !calls.isEmpty()) {
+        return false;
+      }
+      if (!mayBeReplaced(status)) {
+        return true;
+      }
+      var next = open();
+      if (isWaiting) {
+        next.sendMessage(unanswered);
+      }
+      return false;
     }
   }
 
@@ -295,7 +327,7 @@ public class Keepers implements ClientInterceptor {
               }
               if (!isPassing(status)) {
                 caller.onClose(status, trailers);
-              } else if (isCancelled || !waits && end.isExpired()) {
+              } else if (isCancelled || isClosed(status) || !waits && end.isExpired()) {
                 // With another code, the library might start over, with a new id.
                 var unknown = Status.ABORTED.withDescription("the outcome is unknown: " + status);
                 caller.onClose(unknown, trailers);

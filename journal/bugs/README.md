@@ -341,8 +341,11 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [`erase` waited in silence on a nearly full disk (TE2)](erase-on-a-low-disk.md)
 - [`erase` overlooked a drained node that was away (UP13)](erase-overlooked-drained-nodes.md)
 - [Inherited erasures outlived an abandoned restore, and missed a repeated one (BK19, BK4)](erasures-outside-the-load.md)
+- [Behind `etcd grpc-proxy`, a cancelled watch gets later events (UG2)](events-after-a-cancellation-in-the-proxy.md)
+- [The examples went on trying at a closed client (UG3)](examples-and-a-closed-client.md)
 - [A write with a large answer failed, though it was applied (TB6)](examples-and-large-answers.md)
 - [The examples never saved a large transaction from far away (TP6)](examples-and-large-writes-from-afar.md)
+- [The Python and Node examples lost short leases at a frozen standby (UG1)](examples-and-short-leases.md)
 - [The examples' watches and leases hung at a frozen keeper (TB12)](examples-at-a-frozen-keeper.md)
 - [The examples repeated an election's final answers (AP12 = US4)](examples-repeated-final-answers.md)
 - [The Python examples said `no leader` of a write that was applied (TW4)](examples-told-the-last-trys-error.md)
@@ -359,6 +362,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [K185: an import could be refused, and delays small writes](imports-beside-the-one-queue.md)
 - [`apply` committed a higher `inherited_slots` (TJ2)](inherited-slots-could-be-raised.md)
 - [The Java example lost short leases at a frozen keeper](java-renewals-at-a-frozen-keeper.md)
+- [The Java example's single renewals failed in a failover (UG5)](java-renewals-in-a-failover.md)
 - [A JSON call ignored `Grpc-Timeout`](json-ignored-its-timeout.md)
 - [HTTP/1 over TLS 1.2 was cut after 2^24 records](json-on-an-old-key.md)
 - [JSON that etcd takes was refused (RV4)](json-that-etcd-takes.md)
@@ -378,6 +382,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [A keeper that had just started answered `no leader`](no-leader-just-after-a-start.md)
 - [TV1 and TV3: acceptors and `redeal` beside keepers without room for their values](no-refill-from-a-cramped-leader.md)
 - [AD2: on nearly full disks nobody could be revoked](no-revocation-on-full-disks.md)
+- [The Node example's leases dropped their caller's id and deadline (UG4, UG7)](node-leases-dropped-their-options.md)
 - [The Node example's single renewals had too few tries, or too many (TW5)](node-renewals-that-missed-their-tries.md)
 - [The Node example's streams hung at a frozen keeper (TP2, TP10)](node-streams-at-a-frozen-keeper.md)
 - [Observe skipped proclamations (AP11, US6)](observe-skipped-proclamations.md)
@@ -387,6 +392,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [A command whose output was lost reported success (TX3)](output-lost-on-a-full-disk.md)
 - [`restore --prefix --at` gave part of a large delete (BK7)](part-of-a-large-delete-under-a-prefix.md)
 - [Puts and locks succeeded after a Revoke that was given up (AP5)](puts-under-a-revoked-lease.md)
+- [The Python example's watches all got the first one's shard (UG6)](python-watches-of-another-shard.md)
 - [In a healthy cluster, a client kept its reads out of the audit trail (BK14)](reads-left-out-of-the-trail.md)
 - [A crash dropped reads and denials from the audit trail, and raised no alert (K109c)](reads-that-a-crash-dropped.md)
 - [Reads never returned if disks filled during a large delete (LD1)](reads-waited-for-a-stalled-delete.md)

@@ -184,7 +184,7 @@ function withLeases(space) {
     const [put, renew] = [lease.put.bind(lease), lease.keepaliveOnce.bind(lease)];
     lease.put = (key) => withOptions(put(key), lease);
     // A single renewal is a stream, which the library does not try again.
-    lease.keepaliveOnce = async (options) => {
+    lease.keepaliveOnce = async (options = lease.defaultOptions) => {
       // It has had its tries, and would give each of these the same error.
       await granted(lease, options?.deadline);
       return persist(() => renew({ ...options, deadline: endOfTry(options) }));

@@ -24,4 +24,8 @@ live.removeAllListeners("disconnected");
 await assert.rejects(client.lease(60).keepaliveOnce({ deadline: Date.now() + 100 }), /not granted yet/);
 
 await once(client.lease(600), "keepaliveSucceeded");
+const methods = [];
+const noting = (it, nextCall) => (methods.push(it.method_definition.path), new InterceptingCall(nextCall(it)));
+await client.lease(600, { autoKeepAlive: false, interceptors: [noting] }).keepaliveOnce();
+assert(methods.includes("/etcdserverpb.Lease/LeaseKeepAlive"));
 process.exit(0);

@@ -6,6 +6,6 @@
 
 **Cause.** A closed connection gives CANCELLED in Go and UNAVAILABLE in Java, and both codes counted as passing.
 
-**Fix.** Go's tries end once the connection is shut down, and Java's once the channel says so. The outcome is told as unknown.
+**Fix.** Go's tries end once the connection is shut down, and Java's once the channel says so. The outcome is told as unknown. Java's part is by reading only: a new call of a closed jetcd client failed at once before too.
 
 **Test.** `TestTheExamplesKeepTheirLeasesAndWatchesAndEndWithTheirClient`.

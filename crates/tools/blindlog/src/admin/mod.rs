@@ -5,6 +5,7 @@ pub mod consent;
 pub mod editor;
 pub mod file;
 pub mod issuer;
+pub mod latest;
 pub mod prefix;
 pub mod progress;
 pub mod room;

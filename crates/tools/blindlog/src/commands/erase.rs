@@ -18,6 +18,7 @@ use tokio::time::sleep;
 use transfer::Source;
 
 use crate::admin::consent;
+use crate::admin::latest::latest;
 use crate::admin::prefix::PrefixGuard;
 use crate::health::census::Census;
 use crate::health::remains::Remains;
@@ -26,6 +27,8 @@ use crate::output::{counted, say, table};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
+/// As long as any other call waits for a leader.
+const FETCH_PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
 #[command(
@@ -52,7 +55,9 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let cluster = Cluster::load(&args.config)?;
+    let file = Cluster::load(&args.config)?;
+    // Any keeper of a shard can begin the work. Only the all-clear needs to know every node.
+    let cluster = explain_wait(&file, latest(&file, Duration::ZERO)).await.unwrap_or(file);
     let shards = Source::of_each_shard(&cluster)?;
     let lists = match &args.prefix {
         Some(prefix) => {
@@ -76,7 +81,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let slots = shards.iter().zip(&lists).map(|(shard, list)| last_slot(shard, list));
     let slots = explain_wait(&cluster, try_join_all(slots)).await?;
-    let away = await_disks(&cluster, &slots).await?;
+    let away = await_disks(cluster, &slots).await?;
     ensure!(
         away.is_empty(),
         "these nodes are away, and their disks may still hold what was erased: {}. No other node's \
@@ -207,12 +212,12 @@ async fn await_done(shard: &Source, number: u64) -> Result<Erasure> {
 }
 
 /// Returns the nodes that are away, once all others have purged each shard's slot.
-async fn await_disks(cluster: &Cluster, slots: &[Option<Slot>]) -> Result<BTreeSet<String>> {
+async fn await_disks(mut cluster: Cluster, slots: &[Option<Slot>]) -> Result<BTreeSet<String>> {
     let mut reported = Instant::now();
     // A node that has purged a slot cannot get it back, so it may go away afterwards.
     let mut purged = BTreeSet::new();
     loop {
-        let census = Census::take(cluster).await;
+        let census = Census::take(&cluster).await;
         census.check_own_certificate()?;
         let (mut away, mut holders, mut passes) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
         for (shard, &slot) in cluster.shards().iter().zip(slots) {
@@ -233,7 +238,15 @@ async fn await_disks(cluster: &Cluster, slots: &[Option<Slot>]) -> Result<BTreeS
             }
         }
         if holders.is_empty() {
-            return Ok(away);
+            // Asked last, since a node may have joined during the wait.
+            let now = explain_wait(&cluster, latest(&cluster, FETCH_PATIENCE)).await.context(
+                "cannot tell which nodes the cluster has; check with `blindlog erase --status`",
+            )?;
+            if now.nodes() == cluster.nodes() {
+                return Ok(away);
+            }
+            cluster = now;
+            continue;
         }
         if reported.elapsed() >= REPORT_INTERVAL {
             let absent =

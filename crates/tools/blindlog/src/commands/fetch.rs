@@ -13,7 +13,8 @@ use net::pki;
 
 use crate::admin::bundle;
 use crate::admin::editor::{self, Timeout};
-use crate::admin::file::{self, ClusterFile, FORMER_GENERATION};
+use crate::admin::file::ClusterFile;
+use crate::admin::latest::keep_replacements;
 use crate::commands::find_node;
 use crate::output::say;
 
@@ -48,34 +49,19 @@ pub async fn run(args: Args) -> Result<()> {
             admin::last_heard(&ours, keeper.context("only a keeper has the configuration")?).await?
         }
     };
-    let mut old = ClusterFile::read(&args.config)?;
+    let old = ClusterFile::read(&args.config)?;
     let mut new = ClusterFile::new(&committed.text, args.config.clone())?;
     if args.stored.is_some() {
         find_spread(&mut new, &old)?;
     }
     let theirs = new.parse()?;
-    // After `replace --old-is-dead`, only this file says where the new keepers are, and
-    // declares their site if that is new too.
-    for keeper in ours.keepers().filter(|it| it.generation >= committed.next_generation(&it.name)) {
-        if let Some(former) = theirs.node(&keeper.name)
-            && !theirs.has_abandoned(&keeper.name, keeper.generation)
-        {
-            new.remember_keeper(&keeper.name, committed.version)?;
-            let entry = new.entry("node", &keeper.name)?;
-            entry.clear();
-            entry.extend(old.entry("node", &keeper.name)?.clone());
-            file::set(entry, FORMER_GENERATION, i64::from(former.generation));
-            if new.entry("zone", &keeper.zone).is_err() {
-                new.append("zone", old.entry("zone", &keeper.zone)?)?;
-            }
-            say(format!(
-                "Kept the replacement of {0}; `blindlog apply` commits it, and so does any other \
-                 change. If it was given up, run `blindlog replace --node {0} --cancel` first.",
-                keeper.name
-            ));
-        }
+    for keeper in keep_replacements(&ours, &committed, &mut new)? {
+        say(format!(
+            "Kept the replacement of {keeper}; `blindlog apply` commits it, and so does any other \
+             change. If it was given up, run `blindlog replace --node {keeper} --cancel` first."
+        ));
     }
-    // Nor does any other file say which of those have been given up.
+    // No other file says which of those have been given up.
     for (subject, &revocation) in &ours.revocations {
         if let Some((name, generation)) = subject.split_once('/')
             && theirs.keepers().any(|it| it.name == name)

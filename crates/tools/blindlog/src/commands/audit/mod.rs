@@ -4,6 +4,7 @@ mod lines;
 mod seal;
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use backup::Time;
@@ -14,8 +15,11 @@ use futures_util::{StreamExt, TryStreamExt};
 use trail::{Found, Purpose, Query};
 use transfer::{Source, flush_trail};
 
+use crate::admin::latest::latest;
 use lines::Lines;
 use seal::Seal;
+
+const FETCH_PATIENCE: Duration = Duration::from_secs(8);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -48,7 +52,11 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let Args { config, prefix, client, user, since, until, verify, seal } = args;
     ensure!(until.is_none() || since <= until, "--since is later than --until");
-    let cluster = Cluster::load(&config)?;
+    let file = Cluster::load(&config)?;
+    let cluster = latest(&file, FETCH_PATIENCE).await.unwrap_or_else(|error| {
+        eprintln!("The latest calls to any keeper that this file lacks may be missing: {error:#}.");
+        file
+    });
     let shards = Source::of_each_shard(&cluster)?;
     flush_trail(&cluster, |note| eprintln!("{note}")).await;
     if verify {

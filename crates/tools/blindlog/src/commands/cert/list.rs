@@ -9,9 +9,21 @@ use serde_json::Value;
 use crate::health::census::Census;
 use crate::output::{say, table};
 
-pub async fn show(cluster: &Cluster) -> Result<()> {
-    let census = Census::take(cluster).await;
-    let (in_use, authority) = (in_use(&census), pki::issuing_authority(cluster)?);
+pub async fn show(file: &Cluster) -> Result<()> {
+    let census = Census::take(file).await;
+    // As `status` does, since this too must work in an outage.
+    match census.last_committed().await.filter(|it| it.version > file.version) {
+        Some(later) => {
+            eprintln!("Going by version {}; `blindlog fetch` saves it here.", later.version);
+            print(&Census::take(&later).await)
+        }
+        None => print(&census),
+    }
+}
+
+fn print(census: &Census) -> Result<()> {
+    let cluster = census.cluster;
+    let (in_use, authority) = (in_use(census), pki::issuing_authority(cluster)?);
     let rows = pki::holders(cluster).map(|holder| {
         let latest = match Summary::of_holder(cluster, holder) {
             Ok(latest) => latest,

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use config::{Cluster, Node, Role, Shard};
 use keeper_server::admin;
 use net::Sighting;
@@ -16,6 +16,7 @@ use super::list;
 use crate::admin::bundle;
 use crate::admin::consent::Consent;
 use crate::admin::editor::Editor;
+use crate::admin::latest::latest;
 use crate::health::census::Census;
 use crate::health::survey::Survey;
 use crate::output::say;
@@ -145,8 +146,32 @@ async fn check_none_is_later(
     Ok(())
 }
 
-pub async fn authorities(cluster: &Cluster) -> Result<()> {
-    bundle::check(cluster)?;
+pub async fn authorities(file: &Cluster) -> Result<()> {
+    bundle::check(file)?;
+    // The file comes first: in an outage, or if keepers do not trust us yet, that says what to do.
+    let mut complaint = check_can_retire(file).await?;
+    let now = latest(file, SILENCE_PATIENCE).await.context("cannot tell which nodes there are")?;
+    if now.nodes() != file.nodes() {
+        complaint = check_can_retire(&now)
+            .await
+            .context("the cluster has other nodes than this file; run `blindlog fetch`")?;
+    }
+    pki::retire_earlier_authorities(file)?;
+    bundle::refresh(file)?;
+    say(
+        "pki/ca.pem now trusts one authority. Copy the pki/ of its bundle to every node and client.",
+    );
+    if let Some(complaint) = complaint {
+        say(format!(
+            "But {complaint}, and will be shut out once keepers have that file. The cluster can \
+             do without, with less to spare. First copy each its bundle's pki/, or replace it."
+        ));
+    }
+    Ok(())
+}
+
+/// Returns what is to be said of nodes that would be shut out, if the cluster can do without them.
+async fn check_can_retire(cluster: &Cluster) -> Result<Option<String>> {
     let census = await_answers(cluster, |_| true).await;
     let (in_use, authority) = (list::in_use(&census), pki::issuing_authority(cluster)?);
     let is_earlier = |certificate: &Summary| !certificate.is_from(authority);
@@ -176,18 +201,7 @@ pub async fn authorities(cluster: &Cluster) -> Result<()> {
         "{complaint}; {}",
         way_out(&census)
     );
-    pki::retire_earlier_authorities(cluster)?;
-    bundle::refresh(cluster)?;
-    say(
-        "pki/ca.pem now trusts one authority. Copy the pki/ of its bundle to every node and client.",
-    );
-    if !names.is_empty() {
-        say(format!(
-            "But {complaint}, and will be shut out once keepers have that file. The cluster can \
-             do without, with less to spare. First copy each its bundle's pki/, or replace it."
-        ));
-    }
-    Ok(())
+    Ok((!names.is_empty()).then_some(complaint))
 }
 
 /// Only a serving leader can tell a node that is stopped from one that is out of our reach.

@@ -96,3 +96,25 @@ func (c *trial) eachFile(nodes []string, visit func(path string, content []byte)
 		})
 	}
 }
+
+// UH2: release 0.2.0 stored no slot, and only sending the erasure again gives it one.
+func TestCheckingAnOldErasureIsNotAuditedAsOne(t *testing.T) {
+	c := unpack(t, "testdata/695f1ae6/features.tar.xz")
+	c.serve(Nodes...)
+	c.upgrade()
+	erasures := func() []string {
+		trail, err := c.Site.Run("audit", "--prefix", ErasedPrefix, "--config", c.Config())
+		c.must(err)
+		return slices.DeleteFunc(strings.Split(trail, "\n"), func(line string) bool { return !strings.Contains(line, `"method":"Erase"`) })
+	}
+	before := erasures()
+	// On a crowded machine a node may miss its second to answer.
+	if said, err := c.Site.Run("erase", "--status", "--config", c.Config()); !strings.Contains(said, "nodes are away") {
+		c.must(err)
+	}
+	for _, line := range erasures() {
+		if !slices.Contains(before, line) {
+			c.Errorf("the check is in the trail as an erasure: %s", line)
+		}
+	}
+}

@@ -38,12 +38,14 @@ pub fn clear_some(tx: &mut Transaction, count: &mut u64) -> Result<(), Error> {
     Ok(())
 }
 
-/// A pass follows, which takes the rows of any earlier try off the disks.
+/// A pass follows, which takes the rows of any earlier try off the disks. The last erasure gets this
+/// slot, which tells when that has happened.
 pub fn finish(tx: &mut Transaction, count: u64) -> Result<(), Error> {
     if count > 0 {
         let queue = Queue::load(tx)?;
         let begun = queue.begun + count;
         let newest = reach(tx, queue.begun..begun)?.max(queue.newest);
+        save(&Erasure { slot: tx.slot().0, ..load(tx, begun - 1)? }, tx);
         Queue { begun, newest, deleted: begun, done: begun, ..queue }.save(tx);
     }
     Ok(())

@@ -215,7 +215,7 @@ fn one_that_was_stored_without_a_slot_gets_one_and_a_pass_when_it_is_sent_again(
     assert_eq!(rig.value_at("a/1", 0), Ok(Some(bytes("later"))));
 }
 
-fn trim_past(rig: &mut Rig, slot: u64) {
+pub fn trim_past(rig: &mut Rig, slot: u64) {
     for _ in 0..100 {
         rig.now += Duration::from_secs(1);
         rig.settle();

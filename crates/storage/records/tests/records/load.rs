@@ -292,6 +292,23 @@ fn the_first_batch_of_a_load_does_nothing_else_and_ends_the_following_of_the_log
     assert!(Run::read(&entries[0], 1).is_err());
 }
 
+/// UH2: without one, `erase --status` sends the erasure again, and the audit trail records that.
+#[test]
+fn the_last_inherited_erasure_has_a_slot_and_a_pass_trims_past_that() {
+    let mut rig = open(options(BUCKET_ROWS));
+    let erasure = |id| etcd_proto::Erasure { id, prefix: bytes("a"), ..Default::default() };
+    let inherit = Step::Erasures(LoadErasures { first: 0, erasures: vec![erasure(1), erasure(2)] });
+    for step in [begin(0), inherit, Step::Records(row("b", [2, 2, 1])), Step::Advance(2)] {
+        take(&mut rig, 1, step).unwrap();
+    }
+    let loaded_below = rig.reader.applied().0;
+    take(&mut rig, 1, Step::Finish(true)).unwrap();
+    rig.settle();
+    let slot = records::list_erasures(&rig.reader.snapshot(), 1).unwrap().erasures[0].slot;
+    assert!(slot >= loaded_below.max(1), "its slot is {slot}");
+    crate::erasure::trim_past(&mut rig, slot);
+}
+
 #[test]
 fn inherited_erasures_come_with_the_finish_and_go_with_the_load() {
     let mut rig = open(options(BUCKET_ROWS));

@@ -103,6 +103,33 @@ func TestABackupFollowsItsKeepersToANewAuthority(t *testing.T) {
 	d.awaitBackupOf(time.Now())
 }
 
+// UH7
+func TestAFollowerThatReconnectsBesideAHungKeeperCatchesUpAtAStop(t *testing.T) {
+	t.Parallel()
+	d := deploy(t, deploymentOptions{shards: 4})
+	d.check(d.ledger(1).writeAll(d.client(d.admin), cluster.Patience))
+	log, err := os.Create(filepath.Join(d.root, "follower.log"))
+	d.check(err)
+	defer log.Close()
+	follower := exec.Command(cluster.Binary(), "backup", "--follow", "--config", d.config(),
+		"--to", filepath.Join(d.root, "vault"), "--key-file", filepath.Join(d.root, "key"))
+	follower.Stdout, follower.Stderr = log, log
+	follower.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	d.check(follower.Start())
+	t.Cleanup(func() { _ = errors.Join(follower.Process.Kill(), follower.Wait()) })
+	d.awaitBackupOf(time.Now())
+
+	d.signal(syscall.SIGSTOP, "keeper-3")
+	d.must("cert", "issue", "client")
+	if !d.within(2*time.Minute, func() bool { return strings.Contains(d.textOf(log.Name()), "Trying again") }) {
+		t.Fatalf("the follower does not reconnect:\n%s", d.textOf(log.Name()))
+	}
+	d.check(follower.Process.Signal(syscall.SIGTERM))
+	if follower.Wait() != nil {
+		t.Fatalf("the follower did not catch up:\n%s", d.textOf(log.Name()))
+	}
+}
+
 func deployWithAFollower(t *testing.T, options deploymentOptions) *deployment {
 	d := deploy(t, options)
 	d.check(d.ledger(1).writeAll(d.client(d.admin), cluster.Patience))

@@ -182,6 +182,13 @@ pub async fn back_up(
 
 const INTERRUPTED: &str = "interrupted before the backup was up to date; run it again to go on";
 
+/// Never ends if `stop` comes first, however shortly. A follower that is stopping gets no further
+/// try, so it must catch up on the connections that it has.
+async fn unless_stopped<T>(change: impl Future<Output = T>, stop: &CancellationToken) -> T {
+    let change = change.await;
+    if stop.is_cancelled() { std::future::pending().await } else { change }
+}
+
 impl Writer {
     /// A follower outlasts any outage of the cluster or of the place.
     async fn persist(&mut self) -> Result<()> {
@@ -423,7 +430,8 @@ impl Writer {
             flush_trail(&config.cluster(), say).await
         };
         let flushed = stop.cancelled().then(flush).shared();
-        let mut changed = pin!(config.await_change(cluster, self.certificates.clone()));
+        let mut changed =
+            pin!(unless_stopped(config.await_change(cluster, self.certificates.clone()), &stop));
         let mut stopping = pin!(flushed.clone().fuse());
         let mut stopped = pin!(flushed.then(|()| sleep(CATCH_UP_TIME)));
         let mut goal = (!self.options.follows).then_some(self.began);
@@ -670,4 +678,21 @@ async fn find_loss(
 fn is_lack_of_room(error: &Error) -> bool {
     let mut causes = error.chain().filter_map(|it| it.downcast_ref::<io::Error>());
     causes.any(|it| matches!(it.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// UH6
+    #[test]
+    fn a_change_that_is_noticed_just_after_a_stop_does_not_end_the_try() {
+        let (stop, (notice, change)) = (CancellationToken::new(), tokio::sync::oneshot::channel());
+        assert_eq!(unless_stopped(async { 1 }, &stop).now_or_never(), Some(1));
+        let mut changed = pin!(unless_stopped(change, &stop));
+        assert_eq!(changed.as_mut().now_or_never(), None);
+        stop.cancel();
+        notice.send(()).unwrap();
+        assert_eq!(changed.now_or_never(), None);
+    }
 }

@@ -45,6 +45,7 @@ pub fn run(
         scope.spawn(|| referee::watch(inbox, start, checker, &mut tally, &feedback, &watchers));
         pacer.pace(first_id);
     });
+    runtime.block_on(watchers.note_cuts(client));
     Ok(tally.summarize(watchers.finish(args.timeout, checker)))
 }
 

@@ -12,12 +12,12 @@ use tokio::task::JoinSet;
 
 use crate::Args;
 use crate::checker::{Checker, Wrong};
-use crate::client::{Client, Watch};
+use crate::client::{Client, Connection, Watch};
 use crate::operation::{Failure, Operation, Outcome, Revision};
 use crate::record::{Key, OperationId};
 use crate::report::Watches;
 
-pub struct Watchers(BTreeMap<u64, Arc<Mutex<Watcher>>>);
+pub struct Watchers(BTreeMap<u64, (Connection, Arc<Mutex<Watcher>>)>);
 
 #[derive(Default)]
 struct Watcher {
@@ -29,7 +29,7 @@ struct Watcher {
     /// Of its last event.
     reached: Revision,
     failure: Option<Failure>,
-    /// Whether its endpoint has been taken for dead. The watch may then stay silent for ever.
+    /// Whether its endpoint has been taken for dead, or cannot read. The watch may then stay silent.
     was_cut_off: bool,
 }
 
@@ -44,16 +44,17 @@ impl Watchers {
         let mut watchers = BTreeMap::new();
         for (patient, watch) in starting.join_all().await {
             let (watch, watcher) = (watch.context("cannot create a watch")?, Arc::default());
-            tokio::spawn(note_death(watch.deaths.clone(), Arc::clone(&watcher)));
+            let connection = watch.connection.clone();
+            tokio::spawn(note_death(connection.deaths.clone(), Arc::clone(&watcher)));
             tokio::spawn(listen(watch, Arc::clone(&watcher)));
-            watchers.insert(patient, watcher);
+            watchers.insert(patient, (connection, watcher));
         }
         Ok(Self(watchers))
     }
 
     pub fn expect(&self, id: OperationId, operation: Operation, outcome: &Outcome) {
         for key in operation.puts() {
-            let Some(watcher) = self.0.get(&key.patient) else { return };
+            let Some((_, watcher)) = self.0.get(&key.patient) else { return };
             let mut watcher = watcher.lock().unwrap();
             match outcome {
                 Ok(answer) if answer.changed => watcher.owe(key, answer.revision, id, 1),
@@ -63,11 +64,25 @@ impl Watchers {
         }
     }
 
+    /// After the last answer, asks the server of each watch that lags whether it can still read.
+    pub async fn note_cuts(&self, client: &Arc<Client>) {
+        let mut asking = JoinSet::new();
+        for (&patient, seat) in self.0.iter().filter(|it| it.1.1.lock().unwrap().is_owed_events()) {
+            let (client, (connection, watcher)) = (Arc::clone(client), seat.clone());
+            asking.spawn(async move {
+                if !client.is_level(&connection, patient).await {
+                    watcher.lock().unwrap().was_cut_off = true;
+                }
+            });
+        }
+        asking.join_all().await;
+    }
+
     /// Waits up to `timeout` for the last events, and tells the checker what was wrong.
     pub fn finish(self, timeout: Duration, checker: &mut Checker) -> Watches {
         let deadline = Instant::now() + timeout;
         let mut watches = Watches::default();
-        for (patient, watcher) in self.0 {
+        for (patient, (_, watcher)) in self.0 {
             while watcher.lock().unwrap().is_owed_events() && Instant::now() < deadline {
                 std::thread::sleep(Duration::from_millis(10));
             }

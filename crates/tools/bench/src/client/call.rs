@@ -28,6 +28,7 @@ const REFUSALS: [&str; 4] = [
     "there is no connection available",
 ];
 
+#[derive(Clone)]
 pub struct Connection {
     pub origin: Uri,
     pub sender: SendRequest<Bytes>,

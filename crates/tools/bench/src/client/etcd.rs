@@ -36,6 +36,13 @@ pub async fn probe(connection: &Connection) -> Result<(), call::Error> {
     }
 }
 
+/// Whether the server is level with its cluster in this patient's shard, which a read shows.
+pub async fn is_level(connection: &Connection, prefix: &str, patient: u64) -> bool {
+    let (key, range_end) = patient_range(patient, prefix);
+    let request = RangeRequest { key, range_end, count_only: true, ..Default::default() };
+    connection.call::<RangeResponse>(RANGE, None, request).await.is_ok()
+}
+
 pub struct Exchange<'a> {
     pub connection: &'a Connection,
     pub prefix: &'a str,

@@ -14,6 +14,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::Args;
 use crate::operation::{Failure, Operation, Outcome};
 use crate::record::OperationId;
+pub use call::Connection;
 use pool::Pool;
 pub use watch::Watch;
 
@@ -37,6 +38,12 @@ impl Client {
             Watch::create(&*self.pool.connection(turn).await, &self.prefix, patient).await
         };
         Ok(timeout(self.timeout, create).await??)
+    }
+
+    /// Whether the server of a watch can have had all that was acknowledged. One that is cut off from
+    /// its cluster still answers the pool's probes.
+    pub async fn is_level(&self, connection: &Connection, patient: u64) -> bool {
+        timeout(self.timeout, etcd::is_level(connection, &self.prefix, patient)).await == Ok(true)
     }
 
     pub async fn perform(&self, id: OperationId, operation: Operation) -> Outcome {

@@ -12,8 +12,7 @@ use crate::record::Key;
 const WATCH: &str = "/etcdserverpb.Watch/Watch";
 
 pub struct Watch {
-    /// See [`Connection::deaths`].
-    pub deaths: tokio::sync::watch::Receiver<()>,
+    pub connection: Connection,
     responses: Responses,
     prefix: String,
     patient: u64,
@@ -31,8 +30,8 @@ impl Watch {
         let create = WatchCreateRequest { key, range_end, filters, ..Default::default() };
         let request = WatchRequest { request_union: Some(RequestUnion::CreateRequest(create)) };
         let responses = connection.stream(WATCH, request).await?;
-        let deaths = connection.deaths.clone();
-        let mut watch = Self { deaths, responses, prefix: prefix.into(), patient, reached: 0 };
+        let connection = connection.clone();
+        let mut watch = Self { connection, responses, prefix: prefix.into(), patient, reached: 0 };
         watch.next().await?;
         Ok(watch)
     }

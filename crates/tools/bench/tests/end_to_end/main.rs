@@ -193,6 +193,15 @@ fn the_watches_of_a_frozen_endpoint_count_as_broken() {
     assert!(report.run.unwrap().watches.broken > 0, "the freeze went unnoticed");
 }
 
+/// UH4.
+#[test]
+fn the_watches_of_an_endpoint_that_is_cut_off_count_as_broken() {
+    let server = buggy(Bug::CutOff);
+    let report = measure(&[server.address], "--mix=overwrite --watchers=5 --timeout=2s");
+    assert_eq!(report.first_wrong_answers, [""; 0]);
+    assert!(report.run.unwrap().watches.broken > 0);
+}
+
 /// Each endpoint in turn is the only one left, so progress needs connections to leave and return.
 #[test]
 fn connections_leave_a_dead_or_frozen_endpoint_and_come_back() {

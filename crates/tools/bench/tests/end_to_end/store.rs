@@ -34,6 +34,8 @@ pub enum Bug {
     IdleRangeDelete,
     /// Watchers do not hear of every tenth Put.
     LostEvent,
+    /// Watchers hear nothing and reads are refused, as at a keeper that is cut off.
+    CutOff,
 }
 
 #[derive(Clone, Default)]
@@ -66,7 +68,7 @@ impl State {
         let mod_revision = self.revision;
         let row = KeyValue { key: key.clone(), value, mod_revision, ..Default::default() };
         for (_, watcher) in self.watches.iter().filter(|(range, _)| range.contains(&key)) {
-            if !self.strikes(Bug::LostEvent) {
+            if !self.strikes(Bug::LostEvent) && self.bug != Some(Bug::CutOff) {
                 let events = vec![Event { kv: Some(row.clone()), ..Default::default() }];
                 let _ = watcher.send(WatchResponse { events, ..Default::default() });
             }
@@ -125,7 +127,11 @@ impl Kv for Store {
     }
 
     async fn range(&self, request: Request<RangeRequest>) -> Reply<RangeResponse> {
-        Ok(self.enter().await.read(request.into_inner()).into())
+        let state = self.enter().await;
+        if state.bug == Some(Bug::CutOff) {
+            return Err(Status::unavailable("etcdserver: no leader"));
+        }
+        Ok(state.read(request.into_inner()).into())
     }
 
     async fn put(&self, request: Request<PutRequest>) -> Reply<PutResponse> {

@@ -34,7 +34,7 @@ use paxos::{
     Acceptor, Ballot, Incarnation, Incoming, MemberId, Opening, Reply, Request, ShardId, Sharing,
     Signed,
 };
-use segments::{Account, RealDisk};
+use segments::{Account, Disk, RealDisk};
 use serde_json::json;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tracing::Instrument;
@@ -60,6 +60,7 @@ struct Server {
     rules: Mutex<Acceptor>,
     started: Instant,
     share_reader: ShareReader,
+    disk: Arc<RealDisk>,
     writer: mpsc::Sender<Job>,
     queued_bytes: Arc<AtomicU64>,
     busy_since: BusySince,
@@ -293,7 +294,8 @@ impl Host {
         let busy = busy_since.clone();
         spawn("writer", Box::new(move || workers::write(storage, jobs, fetcher, busy)))?;
         spawn("fetcher", Box::new(move || workers::fetch(to_fetch, fetches)))?;
-        spawn("scrubber", Box::new(move || workers::scrub(to_scrub, disk, &tuning, stopped)))?;
+        let scrubbed = disk.clone();
+        spawn("scrubber", Box::new(move || workers::scrub(to_scrub, scrubbed, &tuning, stopped)))?;
 
         let incarnation = Incarnation(rand::random());
         let rules =
@@ -306,6 +308,7 @@ impl Host {
             rules,
             started,
             share_reader,
+            disk,
             writer,
             queued_bytes,
             busy_since,
@@ -390,8 +393,12 @@ impl Server {
         let rules = self.rules.lock();
         let span = self.share_reader.span();
         let opening = rules.hard_state().opening.unverified();
+        let retired = *opening != Opening::default() && !self.is_listed_in(opening);
+        let used_bytes = self.share_reader.bytes_on_disk();
+        // Commands take zero to mean that no share is left, and files wait to be recycled.
+        let lingering_bytes = if retired { self.disk.limit_retired(u64::MAX) } else { 0 };
         Status {
-            retired: *opening != Opening::default() && !self.is_listed_in(opening),
+            retired,
             state: if rules.is_proven() && rules.hard_state().gap.is_empty() {
                 State::Voting
             } else {
@@ -402,7 +409,7 @@ impl Server {
             purged_below: self.share_reader.purged_below(),
             promised: rules.hard_state().promised().number,
             damaged_slots: self.share_reader.damaged_slots(),
-            disk_bytes: self.share_reader.bytes_on_disk(),
+            disk_bytes: used_bytes + lingering_bytes,
             low_on_space: self.share_reader.health().low_on_space,
             awaits_room: self.share_reader.health().full,
         }

@@ -199,6 +199,10 @@ impl Storage {
                 self.share_reader.change_chain(|chain| chain.truncate(from));
                 self.log.truncate(from.0)?;
                 self.truncate_fragments(from.max(start))?;
+                // The shard may have moved away, and the node is then about to be stopped.
+                if from == Slot(0) {
+                    self.disk.limit_retired(0);
+                }
             }
             Write::HardState(hard_state) => {
                 self.sync()?;

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use config::{Cluster, Move, Shard};
-use paxos::ShardId;
+use paxos::{ShardId, Slot};
 
 use crate::admin::consent::Consent;
 use crate::admin::editor::Editor;
@@ -20,11 +20,14 @@ use crate::admin::room::RoomCheck;
 use crate::commands::find_node;
 use crate::health::census::Census;
 use crate::health::moves::MoveUnderWay;
+use crate::health::remains::Remains;
 use crate::health::survey::Survey;
 use crate::output::{counted, say};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
+/// For a drained node to drop its shards. One that lies may never say that it has.
+const DROP_PATIENCE: Duration = Duration::from_secs(15);
 /// Moves take as long as they take, and the operator can interrupt the wait.
 const PATIENCE: Duration = Duration::from_hours(365 * 24);
 
@@ -85,10 +88,40 @@ pub async fn run(args: Args) -> Result<()> {
     carry_out(&mut editor, queues, &args).await?;
     let took = humantime::format_duration(Duration::from_secs(began.elapsed().as_secs()));
     say(format!("The shards are spread evenly, after {took}."));
+    // Other commands may run from here on.
+    let cluster = editor.cluster().clone();
+    drop(editor);
+    let holders = await_drops(&cluster, &args.drain).await;
     for name in &args.drain {
         say(format!("To remove {name}, stop it, delete its [[node]], and run `blindlog apply`."));
+        if holders.contains(name) {
+            say(format!(
+                "But {name} has not shown that it has dropped its shards. Let it run until it has, \
+                 or wipe its disk."
+            ));
+        }
     }
     Ok(())
+}
+
+/// Returns those of the `drained` nodes that may still hold a shard. It waits for none that is away.
+async fn await_drops(cluster: &Cluster, drained: &[String]) -> Vec<String> {
+    let began = Instant::now();
+    while !drained.is_empty() {
+        let (census, mut holders, mut is_held) = (Census::take(cluster).await, Vec::new(), false);
+        for survey in cluster.shards().iter().map(|it| Survey::of(&census, it)) {
+            for answer in census.answers.iter().filter(|it| drained.contains(&it.node.name)) {
+                let remains = survey.remains_at(answer, Slot(u64::MAX));
+                is_held |= remains == Remains::Held;
+                holders.extend((remains != Remains::NoFolder).then(|| answer.node.name.clone()));
+            }
+        }
+        if !is_held || began.elapsed() > DROP_PATIENCE {
+            return holders;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Vec::new()
 }
 
 fn plan(cluster: &Cluster, drained: &[String]) -> Result<Queues> {

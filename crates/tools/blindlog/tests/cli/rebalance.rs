@@ -5,7 +5,7 @@ use std::fs;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{Site, assert_refused, eventually};
+use crate::harness::{Site, assert_refused, eventually, paste};
 
 fn add_node(site: &Site, name: &str, port: u16, rest: &str) {
     let address = format!("127.0.0.1:{}", site.base_port + port);
@@ -89,6 +89,76 @@ fn moves_are_limited_can_be_cancelled_and_outlive_the_command() {
 
     let retired = site.run("inspect data/acceptor-7").unwrap();
     assert!(retired.contains("no shares"), "{retired}");
+}
+
+/// UH8
+#[test]
+fn a_drained_acceptor_has_no_shares_when_it_may_be_stopped() {
+    let site = Site::new();
+    let _dev = site.dev("--shards 2");
+    site.etcdctl("put patient/7/allergy penicillin").unwrap();
+    add_node(&site, "acceptor-7x", 32, "role = 'acceptor'\nzone = 'provider-c'\nshare = 7");
+    let _newcomer = site.serve("acceptor-7x");
+    let said = site.run("rebalance --drain acceptor-7").unwrap();
+    site.signal(&["acceptor-7"], Signal::KILL);
+    // Files that wait to be recycled count too.
+    let folder = site.path("data/acceptor-7");
+    let spares = paste(&format!("find {folder:?} -path '*/shard-*/*.spare' -size +0")).unwrap();
+    let left = site.run("inspect data/acceptor-7").unwrap();
+    // On a busy machine it may miss its second to answer.
+    let is_empty = spares.is_empty() && left.contains("no shares");
+    assert!(is_empty || said.contains("has not shown"), "{said}{spares}{left}");
+}
+
+/// The file lacks the keeper `spare`, which is committed and away. `edit` is given the file as it was
+/// before that keeper was added, and after. Returns all that `words` prints there, once it names it.
+fn await_mention_of_a_keeper_that_the_file_lacks(
+    words: &str,
+    edit: fn(String, String) -> String,
+) -> String {
+    let site = Site::new();
+    let _dev = site.dev("--shards 2");
+    site.etcdctl("put patient/7/allergy penicillin").unwrap();
+    let before = site.config();
+    add_keeper(&site);
+    let (config, mut said) = (site.path("cluster.toml"), String::new());
+    fs::write(&config, edit(before, site.config())).unwrap();
+    // On a busy machine, a node that misses its second to answer may be named instead.
+    eventually("the keeper to be named", || {
+        let program = env!("CARGO_BIN_EXE_blindlog");
+        said = paste(&format!("'{program}' {words} --config {config:?} 2>&1 || true")).unwrap();
+        assert!(!said.contains("No node's disk can yield"), "{said}");
+        said.replace("less to spare", "").contains("spare")
+    });
+    said
+}
+
+/// UH1
+#[test]
+fn erase_waits_for_a_node_that_the_file_lacks() {
+    let words = "erase --prefix patient/7/ --yes";
+    let removed = |_, after: String| after[..after.rfind("[[node]]").unwrap()].to_owned();
+    for edit in [|before, _| before, removed] {
+        let said = await_mention_of_a_keeper_that_the_file_lacks(words, edit);
+        assert!(said.contains("may still hold what was erased"), "{said}");
+    }
+}
+
+/// UH3
+#[test]
+fn audit_asks_a_keeper_that_the_file_lacks() {
+    let said = await_mention_of_a_keeper_that_the_file_lacks("audit --verify", |before, _| before);
+    assert!(said.contains("calls to spare may be missing"), "{said}");
+}
+
+/// UH5
+#[test]
+fn certificates_are_judged_at_a_node_that_the_file_lacks() {
+    for (words, note) in [("cert retire-authorities", "may still use"), ("cert list", "not answer")]
+    {
+        let said = await_mention_of_a_keeper_that_the_file_lacks(words, |before, _| before);
+        assert!(said.contains(note), "{said}");
+    }
 }
 
 #[test]

@@ -325,6 +325,12 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [The audit pages of an interrupted restore stayed (K164)](audit-pages-of-a-cleared-load.md)
 - [`bench` wrote among the patients by default (DF1)](bench-among-the-patients.md)
 - [TV2: `bench` called a frozen keeper's silence a wrong answer](bench-blamed-a-frozen-keeper.md)
+- [UH4: `bench` called the silence of a keeper that was cut off a wrong answer](bench-blamed-a-keeper-that-was-cut-off.md)
+- [UH1, UH3, UH5: commands overlooked a node that their file lacked](nodes-that-the-file-lacked.md)
+- [UH2: `erase --status` was audited as an erasure](a-check-audited-as-an-erasure.md)
+- [UH6: a follower that was stopped just after a renewal did not catch up](a-stop-just-after-a-renewal.md)
+- [UH7: a follower that is stopped while it reconnects beside a hung keeper fails](a-stop-beside-a-hung-keeper.md)
+- [UH8: an acceptor was to be stopped before it had erased its shares](stopped-before-it-erased-its-shares.md)
 - [A new keeper that was cut off held all calls (K140)](calls-at-a-new-keeper.md)
 - [K15: clients waited for a new leader's whole refill](clients-waited-for-a-gap-at-the-end.md)
 - [Counts were wrong beside an erasure (DK1, DK8)](counts-beside-an-erasure.md)

@@ -96,7 +96,7 @@ fn moves_are_limited_can_be_cancelled_and_outlive_the_command() {
 fn a_drained_acceptor_has_no_shares_when_it_may_be_stopped() {
     let site = Site::new();
     let _dev = site.dev("--shards 2");
-    site.etcdctl("put patient/7/allergy penicillin").unwrap();
+    site.run("bench --load=200 --value-size=9000 --duration=0s --connections=3").unwrap();
     add_node(&site, "acceptor-7x", 32, "role = 'acceptor'\nzone = 'provider-c'\nshare = 7");
     let _newcomer = site.serve("acceptor-7x");
     let said = site.run("rebalance --drain acceptor-7").unwrap();
@@ -118,7 +118,6 @@ fn await_mention_of_a_keeper_that_the_file_lacks(
 ) -> String {
     let site = Site::new();
     let _dev = site.dev("--shards 2");
-    site.etcdctl("put patient/7/allergy penicillin").unwrap();
     let before = site.config();
     add_keeper(&site);
     let (config, mut said) = (site.path("cluster.toml"), String::new());

@@ -1,6 +1,7 @@
 //! `rebalance`, on two shards and a few spare machines.
 
 use std::fs;
+use std::net::TcpStream;
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -179,6 +180,9 @@ fn erase_counts_on_no_drained_node_until_it_has_dropped_its_shards() {
     assert!(!site.path("data/keeper-a2/shard-0").exists());
     assert!(site.run("inspect data/acceptor-7").unwrap().contains("no shares"));
 
+    // A node answers `erase` before it opens that port.
+    let is_open = |port| TcpStream::connect(("127.0.0.1", site.base_port + port)).is_ok();
+    eventually("their monitors to listen", || [21, 29].into_iter().all(is_open));
     // TJ4, TJ6: neither votes, but the keeper passes calls on while it reaches a leader.
     let readiness = |port| crate::monitor::get(&site, port, "/ready").0;
     eventually("only the keeper to be ready", || [21, 29].map(readiness) == [200, 503]);

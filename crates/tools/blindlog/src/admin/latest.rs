@@ -10,6 +10,9 @@ use membership::Configuration;
 
 use crate::admin::file::{self, ClusterFile, FORMER_GENERATION};
 
+/// As long as any other call waits for a leader.
+pub const LEADER_PATIENCE: Duration = Duration::from_secs(120);
+
 /// Has the nodes that `blindlog fetch` would save, and changes no file. It needs a quorum.
 pub async fn latest(ours: &Cluster, patience: Duration) -> Result<Cluster> {
     let committed = admin::fetch(ours, patience).await?;

@@ -18,7 +18,7 @@ use tokio::time::sleep;
 use transfer::Source;
 
 use crate::admin::consent;
-use crate::admin::latest::latest;
+use crate::admin::latest::{LEADER_PATIENCE, latest};
 use crate::admin::prefix::PrefixGuard;
 use crate::health::census::Census;
 use crate::health::remains::Remains;
@@ -27,8 +27,6 @@ use crate::output::{counted, say, table};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
-/// As long as any other call waits for a leader.
-const FETCH_PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
 #[command(
@@ -239,7 +237,7 @@ async fn await_disks(mut cluster: Cluster, slots: &[Option<Slot>]) -> Result<BTr
         }
         if holders.is_empty() {
             // Asked last, since a node may have joined during the wait.
-            let now = explain_wait(&cluster, latest(&cluster, FETCH_PATIENCE)).await.context(
+            let now = explain_wait(&cluster, latest(&cluster, LEADER_PATIENCE)).await.context(
                 "cannot tell which nodes the cluster has; check with `blindlog erase --status`",
             )?;
             if now.nodes() == cluster.nodes() {

@@ -16,7 +16,7 @@ use super::list;
 use crate::admin::bundle;
 use crate::admin::consent::Consent;
 use crate::admin::editor::Editor;
-use crate::admin::latest::latest;
+use crate::admin::latest::{LEADER_PATIENCE, latest};
 use crate::health::census::Census;
 use crate::health::survey::Survey;
 use crate::output::say;
@@ -150,7 +150,7 @@ pub async fn authorities(file: &Cluster) -> Result<()> {
     bundle::check(file)?;
     // The file comes first: in an outage, or if keepers do not trust us yet, that says what to do.
     let mut complaint = check_can_retire(file).await?;
-    let now = latest(file, SILENCE_PATIENCE).await.context("cannot tell which nodes there are")?;
+    let now = latest(file, LEADER_PATIENCE).await.context("cannot tell which nodes there are")?;
     if now.nodes() != file.nodes() {
         complaint = check_can_retire(&now)
             .await

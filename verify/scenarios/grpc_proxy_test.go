@@ -4,7 +4,6 @@ package scenarios
 
 import (
 	"fmt"
-	"net"
 	"os/exec"
 	"strings"
 	"testing"
@@ -17,10 +16,10 @@ import (
 )
 
 func throughGRPCProxy(t *testing.T, c *cluster.Cluster, endpoint string) *clientv3.Client {
-	free, err := net.Listen("tcp", "127.0.0.1:0")
+	port, _, release, err := cluster.ReservePorts()
 	must(t, err)
-	address := free.Addr().String()
-	must(t, free.Close())
+	t.Cleanup(release)
+	address := fmt.Sprint("127.0.0.1:", port)
 	proxy := exec.CommandContext(t.Context(), "etcd", "grpc-proxy", "start", "--endpoints", endpoint, "--data-dir", t.TempDir(),
 		"--listen-addr", address, "--advertise-client-url", address,
 		"--cacert", c.PKI("ca.pem"), "--cert", c.PKI("client.pem"), "--key", c.PKI("client-key.pem"))

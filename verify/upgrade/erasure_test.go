@@ -108,13 +108,14 @@ func TestCheckingAnOldErasureIsNotAuditedAsOne(t *testing.T) {
 		return slices.DeleteFunc(strings.Split(trail, "\n"), func(line string) bool { return !strings.Contains(line, `"method":"Erase"`) })
 	}
 	before := erasures()
-	// On a crowded machine a node may miss its second to answer.
-	if said, err := c.Site.Run("erase", "--status", "--config", c.Config()); !strings.Contains(said, "nodes are away") {
-		c.must(err)
-	}
+	said, err := c.Site.Run("erase", "--status", "--config", c.Config())
 	for _, line := range erasures() {
 		if !slices.Contains(before, line) {
 			c.Errorf("the check is in the trail as an erasure: %s", line)
 		}
+	}
+	// On a crowded machine a node may miss its second to answer.
+	if !strings.Contains(said, "nodes are away") {
+		c.must(err)
 	}
 }

@@ -20,12 +20,12 @@ live.once("connected", () => live.on("disconnected", assert.fail));
 await Promise.all([compacted, once(live, "put")]);
 live.removeAllListeners("disconnected");
 
-// This one is never granted.
-await assert.rejects(client.lease(60).keepaliveOnce({ deadline: Date.now() + 100 }), /not granted yet/);
-
 await once(client.lease(600), "keepaliveSucceeded");
 const methods = [];
 const noting = (it, nextCall) => (methods.push(it.method_definition.path), new InterceptingCall(nextCall(it)));
 await client.lease(600, { autoKeepAlive: false, interceptors: [noting] }).keepaliveOnce();
 assert(methods.includes("/etcdserverpb.Lease/LeaseKeepAlive"));
+
+// This one is never granted. It comes last, since its tries go on, and their errors close channels.
+await assert.rejects(client.lease(60).keepaliveOnce({ deadline: Date.now() + 100 }), /not granted yet/);
 process.exit(0);

@@ -290,7 +290,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [K155: a keeper that stopped told some calls that it was overloaded](a-stop-that-looked-like-an-overload.md)
 - [A RangeStream sent erased records, and served a revoked client (TA2, TA3)](a-stream-outlived-its-confirmation.md)
 - [`restore` took a backup that was put back, or another cluster's (K115a, K115b)](a-swapped-backup.md)
-- [A takeover was lost while its keeper started over (K197)](a-takeover-lost-while-starting-over.md)
+- [A takeover was lost while its keeper started over (K197, and K198, which is open)](a-takeover-lost-while-starting-over.md)
 - [With many shards, the default audit trail alone filled the quota (DK9)](a-trail-that-filled-the-quota.md)
 - [With the examples, a waiter lost its place every 10 s (US8)](a-waiter-lost-its-place.md)
 - [A waiter that lost its rights kept its place, and got the lock (TJ9)](a-waiter-that-lost-its-rights.md)

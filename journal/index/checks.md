@@ -59,5 +59,6 @@
 - [tests-changed-in-the-third-round](../tests-changed-in-the-third-round.md): an independent check of the tests that the latest fixes changed.
 - [tests-changed-in-the-fourth-round](../tests-changed-in-the-fourth-round.md): an independent check of the tests that the last fixes of 0.3.0 changed.
 - [tests-that-fail-now-and-then-in-the-fourth-round](../tests-that-fail-now-and-then-in-the-fourth-round.md): a search for them beside busy loops.
+- [tests-under-stalled-disks](../tests-under-stalled-disks.md): a search for races like the one that CI met.
 - [cost-of-the-fixes-of-0.3.0](../cost-of-the-fixes-of-0.3.0.md): latency and CPU against 695f1ae6.
 - [final-checks-of-0.3.0](../final-checks-of-0.3.0.md): what ran after the last fix, what is fixed, what was tried and failed, and what was not reached.

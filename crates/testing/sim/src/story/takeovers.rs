@@ -54,6 +54,18 @@ fn an_empty_keeper_does_not_take_over_once_the_cut_has_healed() {
     assert_eq!((story.leader(), story.last_ballot()), (leader, ballot));
 }
 
+/// K198. It forgets its takeover, and nobody feeds it across the cut.
+#[test]
+#[should_panic(expected = "the full leader keeps the lead")]
+fn a_keeper_that_restarts_after_starting_over_still_replaces_a_full_leader() {
+    let (mut story, [_, roomy]) = with_a_full_leader_across_a_cut();
+    story.empty_slowly(roomy);
+    story.world.kill(Node::Keeper(roomy));
+    story.world.start(Node::Keeper(roomy));
+    story.wait(30 * SECOND);
+    assert_eq!(story.leader(), roomy, "the full leader keeps the lead");
+}
+
 /// Also returns the leader, and the keeper that has room. The third is dead.
 fn with_a_full_leader_across_a_cut() -> (Story, [KeeperId; 2]) {
     let (mut story, [leader, roomy, other]) = with_an_archive();

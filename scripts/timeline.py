@@ -41,7 +41,7 @@ class Write:
     arrived: float
     answered: float
     slot: dict[str, float]  # when its slot was "proposed", reached each stage, and had its "sent N" and "vote N"
-    is_exact: bool  # no other slot can have held it
+    doubt: float  # how much later the last slot that can have held it was proposed
 
     def voters(self) -> list[int]:
         return sorted(ACCEPTORS, key=lambda it: self.slot[f"vote {it}"])
@@ -59,7 +59,7 @@ class Write:
             "6 until answered": self.answered,
         }
         spans = {name: end - start for name, start, end in zip(path, [self.arrived, *path.values()], path.values(), strict=False)}
-        spans["the whole"] = self.answered - self.arrived
+        spans |= {"the whole": self.answered - self.arrived, "1 may be longer by": self.doubt}
         spans |= {f"proposal to {stage}": slot[stage] - slot["proposed"] for stage in STAGES}
         spans |= {f"proposal to {count} votes": slot[f"vote {it}"] - slot["proposed"] for count, it in enumerate(voters, 1)}
         spans |= {f"acceptor-{it} is kept waiting": slot[f"sent {it}"] - slot["released"] for it in ACCEPTORS}
@@ -179,5 +179,6 @@ def writes_of(events: list[Event]) -> list[Write]:
             end = bisect.bisect(commits, time)
             if 0 < end < len(slots):
                 first = max(bisect.bisect_left(commits, commits[end - 1]), bisect.bisect(proposals, arrived))
-                writes += [Write(arrived, time, slots[first], first == end - 1)] * (first < end)
+                if first < end:
+                    writes.append(Write(arrived, time, slots[first], proposals[end - 1] - proposals[first]))
     return sorted(writes, key=lambda it: it.answered - it.arrived)

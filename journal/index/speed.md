@@ -1,6 +1,7 @@
 # Speed
 
 - [speed](../speed.md): the baseline, each bottleneck since, and what is left.
+- [where-the-time-goes](../where-the-time-goes.md): the peak beside its limits, each phase of a write, what threads do, and what gives way.
 - [what-a-write-costs](../what-a-write-costs.md): timing each stage, the roofline, and why link-time optimisation stays off.
 - [the-limit-of-one-machine](../the-limit-of-one-machine.md): why 32 shared cores hold nearly 50,000 writes/s and not 100,000, and two dozen variants that did not change that.
 - [the-cost-of-a-request](../the-cost-of-a-request.md): one task for each connection, what HTTP/2 and TLS alone cost, and resuming many watches.

@@ -20,6 +20,9 @@ use keeper::{Input, Keeper, Output, RequestId, Settings};
 
 /// Mail to take in between two polls, so that a flood of it cannot delay heartbeats.
 const MAIL_PER_POLL: usize = 1024;
+/// Starting over usually takes milliseconds, but a second on a busy disk, and no client need notice.
+/// Requests wait for it as long as for a leader, which other shards can bear.
+const START_OVER_TIMEOUTS: u32 = 3;
 
 /// Where a driver tells what it has learned, how it is, and how far it has come.
 type Outlets = (Identity, watch::Sender<Published>, watch::Sender<Applied>);
@@ -233,7 +236,8 @@ impl Driver {
                 Output::StartOver(slot) => {
                     tracing::warn!(%slot, "starting over with an empty store");
                     drop((wrote, may_read));
-                    return self.replace_store(|folder| folder.start_over(slot), inbox);
+                    let patience = self.settings.tuning.election_timeout * START_OVER_TIMEOUTS;
+                    return self.replace_store(|folder| folder.start_over(slot), patience, inbox);
                 }
                 // Someone took the room between a look at the disk and a write.
                 Output::Stop(error) if error.is_disk_full() => {
@@ -242,7 +246,11 @@ impl Driver {
                         shard::open(folder)
                     };
                     drop((wrote, may_read));
-                    return self.replace_store(reopen, inbox);
+                    return self.replace_store(
+                        reopen,
+                        self.settings.tuning.election_timeout,
+                        inbox,
+                    );
                 }
                 Output::Stop(error) => return Err(error),
             }
@@ -250,9 +258,11 @@ impl Driver {
         Ok(())
     }
 
+    /// Requests wait for the new store, and are refused once it has taken `patience`.
     fn replace_store(
         &mut self,
         open: impl Fn(&Folder) -> store::Result<Store> + Sync,
+        patience: Duration,
         inbox: &mut Inbox,
     ) -> store::Result<()> {
         self.status.send_replace(Published::default());
@@ -261,8 +271,6 @@ impl Driver {
         // The old keeper's jobs must be out of the folder, and their results must not reach the
         // new one.
         let (jobs, folder) = (std::mem::take(&mut self.jobs_running), &self.folder);
-        // It usually takes milliseconds, and no client need notice.
-        let patience = self.settings.tuning.election_timeout;
         let (store, kept) =
             turn_away_during(inbox, jobs, patience, || shard::await_space(|| open(folder)));
         let store = store?;

@@ -87,7 +87,7 @@ As root, with `perf`, after `cargo build --release`. The first command takes 57 
 The traces on the disk and at 80,000 are still of that kind.
 
 **Not measured:** 2 TB, or any store larger than memory; real links, and a disk for each node; runs longer than 13 s; the phases of a standby's clients, whose mean was 1 to 4 ms longer; the parts of phase 1; what each sleeping thread waited for.
-Nor was 0.2.0 run beside this build. So these runs cannot tell whether the host or the code makes them slower than [the last ones](cost-of-the-fixes-of-0.3.0.md), with a median of 35 and p99 of 49 to 57.
+These runs are slower than [a comparison with 0.2.0](cost-of-the-fixes-of-0.3.0.md#after-the-last-fixes) on a steadier VM, where the same servers had a median of 35 and p99 of 50 to 54. That had only 100,000 records, and runs of 3 s.
 
 ## What stands in the way
 

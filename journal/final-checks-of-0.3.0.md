@@ -21,7 +21,23 @@ Two runs of `./check` were stopped early:
 - One ran beside other work, at a load of over 800. Three scenarios ran out of their 90 s for cleaning or a rebalance.
 - In the other, a transaction that loads `TestAStreamThatIsReadSlowly` timed out, just as all scenarios began beside it. That is the known timeout in an overload of slow disks. Its stage now runs alone, and the test is unchanged.
 
-An independent check read the changes from 0599fb3e to 8a69f070, and found no test loosened. Nobody tried to break the fixes of UC1 and UD1 to UD3 on real processes before this page was written.
+An independent check read the changes from 0599fb3e to 8a69f070, and found no test loosened. Another tried to break the fixes of UC1 and UD1 to UD3, and found UE1.
+
+## On 9e18e77c, and after it
+
+`./check` passed on 9e18e77c here, and failed in CI, for [K197](bugs/a-takeover-lost-while-starting-over.md). [A search for similar races](tests-under-stalled-disks.md) followed.
+
+| check | build | result |
+|---|---|---|
+| The rolling upgrade from 695f1ae6, in all four forms | 9e18e77c | Passed. |
+| The 128 scripts of the bugs found at 695f1ae6 | 9e18e77c | 123 held. K171's holds with 695f1ae6 as the earlier release. AP8's met `no leader` in its setup, and held when run again. RV3's and RV8's cannot set up, and their copies hold. K118a shows, and is the manual's stated limit. |
+| An independent check of the core, against the promises | 9e18e77c | 402,000 answers through 1,068 faults: no lost write or wrong answer. It judged about 70 promises, mostly without their time limits. It found UF1 and UF2. |
+| One of the clients, and one of the operator's tools | 9e18e77c | UG1 to UG7, and UH1 to UH8. The fixes of TV2, TW5 and TX4 had gaps or side effects: UH4, UG7, UH6 and UH7. TZ5's held. |
+| Two of the fixes of all those, and of K196, K197 and UE1 | aefc32b6 | UI1 to UI3, and UJ1 to UJ4. The fixes had caused UI3 and UJ3. |
+| Kubernetes' `TestCompact`, four shards, on a quiet machine | aefc32b6 | 10 of 10 passed, as with 695f1ae6. |
+| `./check`, beside other work | f9c9561e | One test failed, for [K199](bugs/a-slow-start-over-refused-a-put.md). |
+
+No independent check tried to break the fixes of UI1 to UI3, UJ1 to UJ4 or K199.
 
 ## Fixed
 
@@ -29,16 +45,16 @@ Each bug has its file in [bugs/](bugs/README.md#found-at-695f1ae6-or-while-those
 
 ## Still open
 
-The [known issues](../docs/known-issues.md) describe each bug, and link to the attempts. Their second table has eight more, which have no expected failure.
+The [known issues](../docs/known-issues.md) describe each bug, and link to the attempts. Their second table has nine more, which have no expected failure.
 
 | | bugs |
 |---|---|
 | No fix is possible in the server | K112, K115, K155, L11, TB1. W1 and L3 are faults of client libraries. |
 | A fix would break a stronger promise | W2, W6 |
-| Fixed in part | A17, BK21, K15, K27, K109c, K151, K165, K166, K174, K185, OP2, OP11, PC5, TB2, TO3, TO5, TR4, TR5 |
+| Fixed in part | A17, BK21, K15, K27, K109c, K151, K165, K166, K174, K185, OP2, OP11, PC5, TB2, TO3, TO5, TR4, TR5, UG2, UH2, UH8 |
 | A fix was built and taken back | What is left of K15 and PC5; K156, K188, SL9, UC2, UD4, A17 at a file system's quota |
-| No fix was built | K134, K169, K187, K189, TZ2 |
-| Tests that can still fail by chance | K174 with slow syncs, K183 on shared cores, and K184: four scripts, each with one other `STORY_SEED` |
+| No fix was built | K134, K169, K187, K189, K198, TZ2, UH7 |
+| Tests that can still fail by chance | K174 with slow syncs, K183 on shared cores, K198 and K199 on stalled disks, and K184: four scripts, each with one other `STORY_SEED` |
 
 ## Not reached
 
@@ -58,3 +74,11 @@ The [known issues](../docs/known-issues.md) describe each bug, and link to the a
   - `status` once said "closed" just after a restore, one `erase` failed just after a Compact, and `redeal`'s percentage can go backwards.
   - `recover` onto a disk with no free byte was still trying after 8 s.
   - While a pass borrows the reserve, a leader that lacks room for values took puts.
+  - Once, over its quota and after a power cut, a leader dropped history and then no more for 118 s, while it refused puts with 8 MiB of history left.
+  - A node whose log stalls for 0.5 s as it fails ends without saying why.
+  - A keeper takes the lead again after a slow start over (K197) even if the old leader has recovered meanwhile.
+  - JSON with a field given twice takes the last, where etcd refuses it. That could drop a `compare`.
+  - By reading, `bench` excuses earlier gaps in a watch that later fails, and the Node example cannot name a shard for a watch.
+  - `cert list` in an older folder once told a healthy keeper, which had been replaced, to get a new certificate.
+  - A follower of backups may switch to a certificate that only one keeper trusts yet.
+  - In an outage of 9 s, 1,200 renewals at once by the Java example failed.

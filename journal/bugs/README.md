@@ -334,6 +334,9 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [UH6: a follower that was stopped just after a renewal did not catch up](a-stop-just-after-a-renewal.md)
 - [UH7: a follower that is stopped while it reconnects beside a hung keeper fails](a-stop-beside-a-hung-keeper.md)
 - [UH8: an acceptor was to be stopped before it had erased its shares](stopped-before-it-erased-its-shares.md)
+- [UJ1, UJ2: a shard that an acceptor had not opened passed for one that it did not have](an-unopened-shard-passed-for-none.md)
+- [UJ3: the fix of UH1 dropped addresses that worked](nodes-that-the-file-lacked.md#the-fix-dropped-addresses-that-worked-uj3)
+- [UJ4: the fix of UH8 missed a log that had been trimmed](stopped-before-it-erased-its-shares.md#the-fix-missed-a-log-that-had-been-trimmed-uj4)
 - [A new keeper that was cut off held all calls (K140)](calls-at-a-new-keeper.md)
 - [K15: clients waited for a new leader's whole refill](clients-waited-for-a-gap-at-the-end.md)
 - [Counts were wrong beside an erasure (DK1, DK8)](counts-beside-an-erasure.md)

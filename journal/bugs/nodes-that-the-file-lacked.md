@@ -20,3 +20,8 @@ The other commands were read for the same mistake. Those that change the file re
 **Tests.** `erase_waits_for_a_node_that_the_file_lacks`, `audit_asks_a_keeper_that_the_file_lacks` and `certificates_are_judged_at_a_node_that_the_file_lacks`.
 
 **Cost.** The all-clear and `retire-authorities` need a leader of shard 0. `audit` also calls the keepers' node port, and waits 8 s if it is out of reach.
+
+## The fix dropped addresses that worked (UJ3)
+
+An independent check of it found that `audit` and `erase` failed once new `client` addresses were applied, and until the keepers were restarted. They had swapped the file's addresses for the committed ones.
+`latest` now keeps the file's for each node that it has in the same generation, unless another node has taken one. The test is `only_a_node_that_we_do_not_know_is_called_at_its_committed_address`.

@@ -14,6 +14,11 @@ So it was when `status` stopped listing a replaced one.
 
 **Test.** `a_drained_acceptor_has_no_shares_when_it_may_be_stopped`. **Cost.** None that was measured.
 
+## The fix missed a log that had been trimmed (UJ4)
+
+An independent check of it found that large values' shares still stayed for 5 s after any pass. Those below the trim point are dropped one write later, with the hard state, after the files had been freed.
+They are now freed there too. The test is `no_file_lingers_after_a_retirement_whatever_the_trim_point`.
+
 ## What is still open
 
 After `replace`, `status` stops listing the old acceptor by the keepers' word, and then has no address at which to ask it. It needs a moment to hear of that and to free its files, longer for a large shard.

@@ -162,8 +162,13 @@ fn status_of(
         let space = account.free_bytes(&cluster.data_dir(&own.name)).ok().map(|free_bytes| {
             Space::new(tuning.reserve_bytes, tuning.quota_bytes, free_bytes, account.total())
         });
+        // It answers while it opens its shards, and while a full disk keeps one closed.
+        let others = cluster.shards().iter().map(|it| it.id).filter(|id| !servers.contains_key(id));
+        let left_over =
+            others.filter(|&id| cluster.shard_dir(&own.name, id).try_exists().unwrap_or(true));
         json!({
             "shards": BTreeMap::from_iter(servers.iter().map(|(id, it)| (id, it.status()))),
+            "left_over_shards": Vec::from_iter(left_over),
             "room_to_join_bytes": space.map(|it| it.learner_room_bytes),
         })
     }

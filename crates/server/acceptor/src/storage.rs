@@ -214,6 +214,10 @@ impl Storage {
                 }
                 self.share_reader.change_chain(|chain| *chain = hard_state.stored_chain());
                 self.log.trim(hard_state.span().start.0)?;
+                // Of a shard that has moved away, the fragments below the trim point go only now.
+                if hard_state.gap_exceeds(&earlier) && self.gap.start == Slot(0) {
+                    self.disk.limit_retired(0);
+                }
             }
             Write::Append { shares, watermarks } => {
                 // They were let in, but the room may be the ballast's, or may have gone since.

@@ -7,4 +7,5 @@ mod fragment_crashes;
 mod fragment_faults;
 mod history;
 mod node;
+mod retirement;
 mod secured;

@@ -261,9 +261,12 @@ fn known_figures(cluster: &Cluster, said: &Value) -> Value {
         let status = said["shards"].get(shard.id.to_string())?;
         Some((shard.id, acceptor::Status::deserialize(status).ok()))
     });
+    let claimed = BTreeSet::<ShardId>::deserialize(&said["left_over_shards"]).unwrap_or_default();
+    let left_over = cluster.shards().iter().map(|it| it.id).filter(|id| claimed.contains(id));
     let certificate = pki::Summary::deserialize(&said["certificate"]).ok();
     json!({
         "shards": BTreeMap::from_iter(shards),
+        "left_over_shards": Vec::from_iter(left_over),
         "room_to_join_bytes": said["room_to_join_bytes"].as_u64(),
         "release": net::Release::deserialize(&said["release"]).ok(),
         "runs_on_old_settings": said["runs_on_old_settings"].as_bool(),

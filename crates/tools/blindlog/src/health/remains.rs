@@ -45,8 +45,19 @@ impl Survey<'_> {
                 Ok(_) => Remains::NoFolder,
                 Err(_) => Remains::Unknown,
             },
-            // It opens every shard that has a folder.
-            (Role::Acceptor, None) => Remains::NoFolder,
+            (Role::Acceptor, None) => {
+                match Vec::<ShardId>::deserialize(&said["left_over_shards"]) {
+                    // It is about to open the folder, unless its disk is full. That may last.
+                    Ok(shards) if shards.contains(&self.shard.id) => {
+                        if said["room_to_join_bytes"] == 0 {
+                            Remains::Unknown
+                        } else {
+                            Remains::Held
+                        }
+                    }
+                    _ => Remains::NoFolder,
+                }
+            }
         }
     }
 }

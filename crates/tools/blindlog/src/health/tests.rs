@@ -6,6 +6,7 @@ use paxos::{AcceptorId, ClusterId, Incoming, Member, ShardId, Sharing};
 use serde_json::{Value, json};
 
 use super::census::Census;
+use super::remains::Remains;
 use super::report::Report;
 use super::survey::{State, Survey};
 
@@ -326,4 +327,24 @@ fn a_cluster_that_is_closed_for_a_load_is_not_serving() {
     assert!(report.verdict.contains("is closed"), "{}", report.verdict);
     assert!(!report.serving && !report.shards[0].serving);
     assert!(report.shards[0].waiting_for.is_some());
+}
+
+/// UJ1, UJ2
+#[test]
+fn a_folder_that_an_acceptor_has_not_opened_is_not_taken_for_none() {
+    let cluster = cluster(1);
+    let remains = |left_over: Value, room_bytes: u64| {
+        let said = json!({
+            "shards": {},
+            "left_over_shards": left_over,
+            "room_to_join_bytes": room_bytes,
+        });
+        let census = Census::of(&cluster, (0..10).map(|_| Ok(said.clone())).collect());
+        let (mut survey, drained) = (Survey::of(&census, &cluster.shards()[0]), &census.answers[9]);
+        survey.nodes.retain(|seen| *seen.node != drained.node);
+        survey.remains_at(drained, paxos::Slot(1))
+    };
+    assert_eq!(remains(json!([0]), 1), Remains::Held);
+    assert_eq!(remains(json!([0]), 0), Remains::Unknown);
+    assert_eq!(remains(json!([]), 0), Remains::NoFolder);
 }

@@ -109,3 +109,23 @@ async fn lead(cluster: &Cluster) {
     let status = status().await;
     assert_eq!((status["state"].as_str(), status["end"].as_u64()), (Some("voting"), Some(SLOTS)));
 }
+
+/// UJ1, UJ2
+#[tokio::test]
+async fn an_acceptor_names_a_folder_that_it_has_not_opened() {
+    let folder = tempfile::tempdir().unwrap();
+    let dev = DevCluster { id: ClusterId(5), base_port: 21100, sharing: Sharing::Ssms, wan: false };
+    let spare = "\n[[node]]\nname = 'spare'\nrole = 'acceptor'\nzone = 'provider-c'\nshare = 7\n\
+                 address = '127.0.0.1:21199'\n";
+    let host = Ipv4Addr::from(0x7f40_0000 + std::process::id()).to_string();
+    let layout = config::with_shards(&dev.to_toml(), 2).unwrap() + spare;
+    let path = folder.path().join("cluster.toml");
+    std::fs::write(&path, layout.replace("127.0.0.1", &host)).unwrap();
+    let cluster = Cluster::load(path).unwrap();
+    net::pki::create(&cluster).unwrap();
+    let acceptor = acceptor::start(cluster.clone(), "spare").await.unwrap();
+    let status = acceptor.status_source();
+    assert_eq!(status()["left_over_shards"].to_string(), "[]");
+    std::fs::create_dir_all(cluster.shard_dir("spare", ShardId(1))).unwrap();
+    assert_eq!(status()["left_over_shards"].to_string(), "[1]");
+}

@@ -355,6 +355,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [A write with a large answer failed, though it was applied (TB6)](examples-and-large-answers.md)
 - [The examples never saved a large transaction from far away (TP6)](examples-and-large-writes-from-afar.md)
 - [The Python and Node examples lost short leases at a frozen standby (UG1)](examples-and-short-leases.md)
+- [A Python renewal waited out a frozen keeper after a short outage (UI1)](examples-asked-the-other-keepers-once.md)
 - [The examples' watches and leases hung at a frozen keeper (TB12)](examples-at-a-frozen-keeper.md)
 - [The examples repeated an election's final answers (AP12 = US4)](examples-repeated-final-answers.md)
 - [The Python examples said `no leader` of a write that was applied (TW4)](examples-told-the-last-trys-error.md)
@@ -392,6 +393,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [TV1 and TV3: acceptors and `redeal` beside keepers without room for their values](no-refill-from-a-cramped-leader.md)
 - [AD2: on nearly full disks nobody could be revoked](no-revocation-on-full-disks.md)
 - [The Node example's leases dropped their caller's id and deadline (UG4, UG7)](node-leases-dropped-their-options.md)
+- [The Node example's `lease.put` outlived its deadline (UI2)](node-puts-waited-for-their-grant.md)
 - [The Node example's single renewals had too few tries, or too many (TW5)](node-renewals-that-missed-their-tries.md)
 - [The Node example's streams hung at a frozen keeper (TP2, TP10)](node-streams-at-a-frozen-keeper.md)
 - [Observe skipped proclamations (AP11, US6)](observe-skipped-proclamations.md)
@@ -402,6 +404,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [`restore --prefix --at` gave part of a large delete (BK7)](part-of-a-large-delete-under-a-prefix.md)
 - [Puts and locks succeeded after a Revoke that was given up (AP5)](puts-under-a-revoked-lease.md)
 - [The Python example's watches all got the first one's shard (UG6)](python-watches-of-another-shard.md)
+- [The Python example's watches went back to a frozen keeper (UI3)](python-watches-returned-to-a-frozen-keeper.md)
 - [In a healthy cluster, a client kept its reads out of the audit trail (BK14)](reads-left-out-of-the-trail.md)
 - [A crash dropped reads and denials from the audit trail, and raised no alert (K109c)](reads-that-a-crash-dropped.md)
 - [Reads never returned if disks filled during a large delete (LD1)](reads-waited-for-a-stalled-delete.md)

@@ -23,11 +23,17 @@ import (
 
 // pair is two keepers whose answers depend on no time.
 type pair struct {
-	failures atomic.Int64
-	lock     sync.Mutex
-	// The renewal that is being left unanswered, and its keeper.
-	held   context.Context
-	holder int
+	failures, lists atomic.Int64
+	// Those of leases 1 and 3.
+	first, third hold
+}
+
+// hold is the renewal that is being left unanswered, its keeper, and how many the other has had since.
+type hold struct {
+	lock    sync.Mutex
+	held    context.Context
+	holder  int
+	repeats int
 }
 
 func (p *pair) serve(keeper int, call grpc.ServerStream) error {
@@ -38,7 +44,12 @@ func (p *pair) serve(keeper int, call grpc.ServerStream) error {
 	header := &pb.ResponseHeader{Revision: 1}
 	switch filepath.Base(method) {
 	case "LeaseGrant":
-		if grant := (&pb.LeaseGrantRequest{}); call.RecvMsg(grant) != nil || grant.TTL != 600 {
+		grant := &pb.LeaseGrantRequest{}
+		err := call.RecvMsg(grant)
+		if err == nil && grant.TTL == 603 {
+			return call.SendMsg(&pb.LeaseGrantResponse{Header: header, ID: 3, TTL: 603})
+		}
+		if err != nil || grant.TTL != 600 {
 			return status.Error(codes.Unavailable, "etcdserver: no leader")
 		}
 		return call.SendMsg(&pb.LeaseGrantResponse{Header: header, ID: 1, TTL: 600})
@@ -59,11 +70,21 @@ func (p *pair) serve(keeper int, call grpc.ServerStream) error {
 		if renewal.ID == 2 && p.failures.Add(1) <= 8 {
 			return status.Error(codes.Unavailable, "as if its keeper were killed")
 		}
-		if renewal.ID == 1 && !p.isHeldAtTheOther(call.Context(), keeper) {
-			<-call.Context().Done()
-			return call.Context().Err()
+		if hold := map[int64]*hold{1: &p.first, 3: &p.third}[renewal.ID]; hold != nil {
+			repeats := hold.count(call.Context(), keeper)
+			if repeats == 0 {
+				<-call.Context().Done()
+				return call.Context().Err()
+			}
+			if renewal.ID == 3 && repeats == 1 {
+				return status.Error(codes.Unavailable, "etcdserver: no leader")
+			}
 		}
 		return call.SendMsg(&pb.LeaseKeepAliveResponse{Header: header, ID: renewal.ID, TTL: 600})
+	case "MemberList":
+		if keeper == 0 && p.lists.Add(1) == 1 {
+			return status.Error(codes.Unavailable, "as if its keeper were frozen")
+		}
 	case "Watch":
 		for id := int64(0); ; {
 			request := &pb.WatchRequest{}
@@ -73,7 +94,7 @@ func (p *pair) serve(keeper int, call grpc.ServerStream) error {
 			if request.GetCreateRequest() == nil {
 				continue
 			}
-			events := []*mvccpb.Event{{Kv: &mvccpb.KeyValue{Key: []byte("k"), Value: field("blindlog-shard")}}}
+			events := []*mvccpb.Event{{Kv: &mvccpb.KeyValue{Key: []byte("k"), Value: field("blindlog-shard"), Version: int64(keeper)}}}
 			// After an error, the next RecvMsg fails too.
 			_ = call.SendMsg(&pb.WatchResponse{Header: header, WatchId: id, Created: true})
 			if request.GetCreateRequest().StartRevision == 1 {
@@ -87,17 +108,18 @@ func (p *pair) serve(keeper int, call grpc.ServerStream) error {
 }
 
 // Whichever keeper gets a renewal first is as if frozen. The other answers only while that call is open.
-func (p *pair) isHeldAtTheOther(call context.Context, keeper int) bool {
-	p.lock.Lock()
-	defer p.lock.Unlock()
-	if p.held != nil && p.held.Err() == nil && p.holder != keeper {
-		return true
+func (h *hold) count(call context.Context, keeper int) (repeats int) {
+	h.lock.Lock()
+	defer h.lock.Unlock()
+	if h.held != nil && h.held.Err() == nil && h.holder != keeper {
+		h.repeats++
+	} else {
+		h.held, h.holder, h.repeats = call, keeper, 0
 	}
-	p.held, p.holder = call, keeper
-	return false
+	return h.repeats
 }
 
-// UG1 to UG7.
+// UG1 to UG7, and UI1 to UI3.
 func TestTheExamplesKeepTheirLeasesAndWatchesAndEndWithTheirClient(t *testing.T) {
 	// Only for its certificates.
 	c := cluster.ForTest(t, cluster.Options{})

@@ -101,11 +101,14 @@ function withOtherKeepers(call, hosts) {
       for (const other of others) other.removeAllListeners("data").cancel();
       others = [];
     }
+    function repeatSoon(renewal) {
+      overdue ??= setTimeout(() => ((overdue = undefined), repeat(renewal)), RENEWAL_MS).unref();
+    }
     function repeat(renewal) {
       const stubs = hosts.filter((it) => !it.closed).map((it) => it.getServiceClient("Lease"));
       for (const stub of stubs.filter((it) => it.getChannel().getTarget() !== call.channel.getTarget())) {
         const other = stub.leaseKeepAlive(metadata.clone(), { isRepeat: true, deadline: Date.now() + TRY_MS });
-        other.on("error", () => {});
+        other.on("error", () => others.includes(other) && repeatSoon(renewal));
         other.on("data", (answer) => (stopWaiting(), caller.onReceiveMessage(answer)));
         other.write(renewal);
         others.push(other);
@@ -118,7 +121,7 @@ function withOtherKeepers(call, hosts) {
         next(given, { onReceiveMessage: pass, onReceiveStatus: pass });
       },
       sendMessage(renewal, next) {
-        overdue ??= setTimeout(() => ((overdue = undefined), repeat(renewal)), RENEWAL_MS).unref();
+        repeatSoon(renewal);
         next(renewal);
       },
     });
@@ -156,8 +159,10 @@ function withId(call) {
   return intercepted(call, (options, nextCall) => new InterceptingCall(nextCall(options), { start }), { deadline });
 }
 
-// The library's `lease.put` drops its caller's options, and so its request id.
+// The library's `lease.put` drops its caller's options, and so its request id and deadline.
 function withOptions(put, lease) {
+  const applyLease = put.applyLease.bind(put);
+  put.applyLease = () => granted(applyLease(), put.callOptions?.deadline);
   put.kv.client.exec = (...call) =>
     lease.pool.exec(...call).catch((error) => {
       if (error instanceof EtcdLeaseInvalidError) lease.emitLoss(error);
@@ -167,12 +172,12 @@ function withOptions(put, lease) {
 }
 
 // The grant goes on if this caller's deadline ends first.
-function granted(lease, deadline = Infinity) {
+function granted(grant, deadline = Infinity) {
   const leftMs = deadline - Date.now();
-  if (leftMs > PATIENCE_MS) return lease.grant();
+  if (leftMs > PATIENCE_MS) return grant;
   return new Promise((resolve, reject) => {
     const late = setTimeout(reject, Math.max(leftMs, 0), new GRPCDeadlineExceededError("the lease is not granted yet"));
-    lease.grant().then(resolve, reject).finally(() => clearTimeout(late));
+    grant.then(resolve, reject).finally(() => clearTimeout(late));
   });
 }
 
@@ -186,7 +191,7 @@ function withLeases(space) {
     // A single renewal is a stream, which the library does not try again.
     lease.keepaliveOnce = async (options = lease.defaultOptions) => {
       // It has had its tries, and would give each of these the same error.
-      await granted(lease, options?.deadline);
+      await granted(lease.grant(), options?.deadline);
       return persist(() => renew({ ...options, deadline: endOfTry(options) }));
     };
     return lease;

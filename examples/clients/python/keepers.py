@@ -60,37 +60,39 @@ def unknown_outcome() -> Any:
 
 
 def renew(stubs: list[Any], renewals: list[Any], seconds: float, metadata: Metadata) -> Any:
-    """If the first keeper does not answer soon, the others are asked too. Its call stays, since it may only be slow."""
-    calls: list[Any] = []
-    outcomes: queue.SimpleQueue[Any] = queue.SimpleQueue()
+    """After each second of silence, every keeper without a call gets one. A call stays, since it may only be slow."""
+    calls: dict[Any, Any] = {}
+    outcomes: queue.SimpleQueue[tuple[Any, Any]] = queue.SimpleQueue()
     end = time.monotonic() + seconds
 
-    def read(call: Any) -> None:
+    def read(stub: Any, call: Any) -> None:
         try:
-            outcomes.put(list(call))
+            outcomes.put((stub, list(call)))
         except Exception as error:
-            outcomes.put(error)
+            outcomes.put((stub, error))
 
     def send(stub: Any) -> None:
-        calls.append(stub.LeaseKeepAlive(iter(renewals), end - time.monotonic(), metadata=metadata))
-        threading.Thread(target=read, args=(calls[-1],), daemon=True).start()
+        calls[stub] = stub.LeaseKeepAlive(iter(renewals), end - time.monotonic(), metadata=metadata)
+        threading.Thread(target=read, args=(stub, calls[stub]), daemon=True).start()
 
     try:
         send(stubs[0])
-        try:
-            outcome = outcomes.get(timeout=RENEWAL_SECONDS)
-        except queue.Empty:
-            for stub in stubs[1:]:
-                send(stub)
-            for _ in calls:
-                if isinstance(outcome := outcomes.get(), list):
-                    break
+        while True:
+            try:
+                stub, outcome = outcomes.get(timeout=RENEWAL_SECONDS)
+            except queue.Empty:
+                for stub in stubs:
+                    if stub not in calls:
+                        send(stub)
+                continue
+            del calls[stub]
+            if isinstance(outcome, list):
+                return outcome
+            if not (calls and isinstance(outcome, grpc.RpcError) and is_passing(outcome)):
+                raise outcome
     finally:
-        for call in calls:
+        for call in calls.values():
             call.cancel()
-    if isinstance(outcome, Exception):
-        raise outcome
-    return outcome
 
 
 class Once:
@@ -129,13 +131,14 @@ class Once:
 class Watches:
     """Stands in for the Watch stub. It makes each call at a keeper that has just answered."""
 
-    def __init__(self, clients: list[Any], metadata: Metadata) -> None:
-        self.metadata, self.is_closed = metadata, False
+    def __init__(self, owner: "Watchers", metadata: Metadata) -> None:
+        self.owner, self.metadata, self.is_closed = owner, metadata, False
         self.call: Any = None
-        self.channels = itertools.cycle([client.channel for client in clients])
+        self.turns = itertools.count(owner.last_turn)
 
     def Watch(self, requests: object, **_: object) -> Any:
-        for channel in self.channels:
+        for turn in self.turns:
+            channel = self.owner.clients[turn % len(self.owner.clients)].channel
             if self.is_closed:
                 # Nothing else ends the library's thread.
                 raise SystemExit
@@ -145,6 +148,7 @@ class Watches:
                 time.sleep(0.2)
                 if is_passing(error):
                     continue
+            self.owner.last_turn = turn
             self.call = etcdrpc.WatchStub(channel).Watch(requests, metadata=self.metadata)
             if self.is_closed:
                 self.call.cancel()
@@ -162,6 +166,8 @@ class Watchers:
     def __init__(self, clients: list[Any]) -> None:
         self.clients, self.lock, self.numbers = clients, threading.Lock(), itertools.count()
         self.open: dict[int, tuple[Watches, Any]] = {}
+        # A new call starts at the keeper that answered last.
+        self.last_turn = 0
 
     def add_callback(self, *arguments: object, **options: object) -> int:
         metadata = sorted(it for it in self.clients[0].metadata or () if it[0] != "blindlog-request-id")
@@ -174,7 +180,7 @@ class Watchers:
                     del self.open[other]
                     stub.close()
             if number is None:
-                number, stub = next(self.numbers), Watches(self.clients, metadata)
+                number, stub = next(self.numbers), Watches(self, metadata)
                 self.open[number] = stub, etcd3.watch.Watcher(stub, timeout=PATIENCE_SECONDS)
             # Two calls may use the same id.
             return number * 2**64 + int(self.open[number][1].add_callback(*arguments, **options))

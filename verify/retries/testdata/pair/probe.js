@@ -25,7 +25,10 @@ const methods = [];
 const noting = (it, nextCall) => (methods.push(it.method_definition.path), new InterceptingCall(nextCall(it)));
 await client.lease(600, { autoKeepAlive: false, interceptors: [noting] }).keepaliveOnce();
 assert(methods.includes("/etcdserverpb.Lease/LeaseKeepAlive"));
+// The other keeper refuses this one once.
+await client.lease(603, { autoKeepAlive: false }).keepaliveOnce();
 
 // This one is never granted. It comes last, since its tries go on, and their errors close channels.
 await assert.rejects(client.lease(60).keepaliveOnce({ deadline: Date.now() + 100 }), /not granted yet/);
+await assert.rejects(client.lease(60).put("k").options({ deadline: Date.now() + 100 }).exec(), /not granted yet/);
 process.exit(0);

@@ -6,8 +6,8 @@
 
 **Cause.** The library awaits the grant before it makes the call. The [fix of UG7](node-leases-dropped-their-options.md) limited that wait only for renewals.
 
-**Fix.** The put's wait ends with its deadline too. The grant goes on.
+**Fix.** The waits of `lease.put` and `lease.revoke` end with their deadlines too. The grant goes on.
 
 **Test.** `TestTheExamplesKeepTheirLeasesAndWatchesAndEndWithTheirClient`.
 
-**Not covered.** By the library's source, `lease.revoke`, a transaction that holds a `lease.put`, and `client.put(..).lease(promise)` await a pending grant in the same way. That was not tried. Awaiting `lease.grant()` first avoids it.
+**Not covered.** By the library's source, a transaction that holds a `lease.put` and `client.put(..).lease(promise)` await a pending grant in the same way. That was not tried. Awaiting `lease.grant()` first avoids it.

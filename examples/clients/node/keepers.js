@@ -188,6 +188,9 @@ function withLeases(space) {
     const lease = newLease(...terms);
     const [put, renew] = [lease.put.bind(lease), lease.keepaliveOnce.bind(lease)];
     lease.put = (key) => withOptions(put(key), lease);
+    const revoke = lease.revoke.bind(lease);
+    // It too waits for the grant, but takes a failed one for a success, as `leaseID` does.
+    lease.revoke = async (options) => void (await Promise.all([revoke(options), granted(lease.leaseID, options?.deadline)]));
     // A single renewal is a stream, which the library does not try again.
     lease.keepaliveOnce = async (options = lease.defaultOptions) => {
       // It has had its tries, and would give each of these the same error.

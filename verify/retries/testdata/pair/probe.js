@@ -28,7 +28,8 @@ assert(methods.includes("/etcdserverpb.Lease/LeaseKeepAlive"));
 // The other keeper refuses this one once.
 await client.lease(603, { autoKeepAlive: false }).keepaliveOnce();
 
-// This one is never granted. It comes last, since its tries go on, and their errors close channels.
+// These are never granted. They come last, since their tries go on, and their errors close channels.
 await assert.rejects(client.lease(60).keepaliveOnce({ deadline: Date.now() + 100 }), /not granted yet/);
 await assert.rejects(client.lease(60).put("k").options({ deadline: Date.now() + 100 }).exec(), /not granted yet/);
+await assert.rejects(client.lease(60).revoke({ deadline: Date.now() + 100 }), /not granted yet/);
 process.exit(0);

@@ -9,3 +9,5 @@
 **Fix.** While a renewal is unanswered, a keeper that failed is asked again after a second, in both examples.
 
 **Test.** `TestTheExamplesKeepTheirLeasesAndWatchesAndEndWithTheirClient`. One keeper holds the renewal, and the other answers only its second copy.
+
+**One run is unexplained.** With the fix, six runs of the first case lost no lease. A seventh, at a load average near 500, lost 7 of 24, though no renewal took over 3.5 s. Its leases may have ended during its setup, before their first renewal. That was not recorded.

@@ -45,7 +45,7 @@ Each bug has its file in [bugs/](bugs/README.md#found-at-695f1ae6-or-while-those
 
 ## Still open
 
-The [known issues](../docs/known-issues.md) describe each bug, and link to the attempts. Their second table has nine more, which have no expected failure.
+The [known issues](../docs/known-issues.md) describe each bug, and link to the attempts. Their second table has ten more, which have no expected failure.
 
 | | bugs |
 |---|---|
@@ -82,3 +82,5 @@ The [known issues](../docs/known-issues.md) describe each bug, and link to the a
   - `cert list` in an older folder once told a healthy keeper, which had been replaced, to get a new certificate.
   - A follower of backups may switch to a certificate that only one keeper trusts yet.
   - In an outage of 9 s, 1,200 renewals at once by the Java example failed.
+  - By reading, a Node transaction that holds a `lease.put` waits for a pending grant past its deadline.
+  - One run of UI1's script in seven lost leases after its fix, on a starved machine.

@@ -44,4 +44,4 @@ An expected failure counts as passed if it failed with its own words. K195's fur
 
 ## A margin that was left
 
-The tests of `cli` share twelve ranges of ports, and one that waits for a range gives up after 120 s. All of them together take 65 s on 32 cores, so this needs a machine at about half speed.
+The tests of `cli` share twelve ranges of ports, and one that waits for a range gives up after 120 s. All of them together take 65 s on 32 cores, so this needs a machine at about half speed. [It was widened later](tests-under-stalled-disks.md#the-tests-of-cli).

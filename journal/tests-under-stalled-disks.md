@@ -21,3 +21,10 @@ Without stalls and on cores of their own, the three changed tests then passed 30
 
 An independent check read every test that changed after 9e18e77c, and found each as strict as before. It named four races in new tests and `cert retire-authorities`, which were then closed.
 It also found that `a_drained_acceptor_has_no_shares_when_it_may_be_stopped` would pass without the freeing of files at once, since the command's wait outlasts them.
+
+## The tests of `cli`
+
+Of two more runs of them all, one failed `a_node_serves_without_its_monitor_port_and_takes_it_once_it_is_free`, whose request was reset. By reading, it reached the test's own listener: a child that another test was starting still had a copy of that socket.
+The test now shuts the socket down, which reaches every copy. Its assertions are unchanged.
+
+They took 67 to 90 s together, and a test gave up after waiting 120 s for one of their twelve ranges of ports. That wait judges nothing of the product, and may now take 600 s.

@@ -31,12 +31,15 @@ impl Site {
     pub fn new() -> Self {
         let claim =
             |base| Some((base, TcpListener::bind(("127.0.0.1", base + PORTS_EACH - 1)).ok()?));
-        let mut found = None;
-        eventually("free ports", || {
-            found = (22520..23000).step_by(PORTS_EACH.into()).find_map(claim);
-            found.is_some()
-        });
-        let (base_port, claim) = found.unwrap();
+        // It may have to wait for nearly all the other tests.
+        let end = Instant::now() + 5 * PATIENCE;
+        let (base_port, claim) = loop {
+            if let Some(found) = (22520..23000).step_by(PORTS_EACH.into()).find_map(claim) {
+                break found;
+            }
+            assert!(Instant::now() < end, "gave up waiting for free ports");
+            std::thread::sleep(Duration::from_millis(100));
+        };
         Self { base_port, folder: new_folder(), claim: Arc::new(claim) }
     }
 

@@ -1,5 +1,6 @@
 use std::io::{Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::os::fd::OwnedFd;
 use std::process::Command;
 
 use rustix::process::{Signal, kill_process};
@@ -104,11 +105,15 @@ fn a_node_serves_without_its_monitor_port_and_takes_it_once_it_is_free() {
     let _dev = site.dev("");
     let address = ("127.0.0.1", site.base_port + ACCEPTOR_1);
     kill(&site, &["acceptor-1", "acceptor-2", "acceptor-3"]);
-    eventually("the port to be free", || TcpListener::bind(address).is_ok());
-    let occupant = TcpListener::bind(address).unwrap();
+    let mut occupant = None;
+    eventually("the port to be free", || {
+        occupant = TcpListener::bind(address).ok();
+        occupant.is_some()
+    });
     let _acceptor = site.serve("acceptor-1");
     eventually("it to make up the quorum", || site.etcdctl("put patient/ada well").is_ok());
-    drop(occupant);
+    // Closing is not enough: a child that another test is starting has a copy, which would go on listening.
+    TcpStream::from(OwnedFd::from(occupant.unwrap())).shutdown(Shutdown::Both).unwrap();
     eventually("it to take the port", || TcpStream::connect(address).is_ok());
     assert_eq!(get(&site, ACCEPTOR_1, "/health").0, 200);
 }

@@ -36,8 +36,9 @@ An independent check read the changes from 0599fb3e to 8a69f070, and found no te
 | Two of the fixes of all those, and of K196, K197 and UE1 | aefc32b6 | UI1 to UI3, and UJ1 to UJ4. The fixes had caused UI3 and UJ3. |
 | Kubernetes' `TestCompact`, four shards, on a quiet machine | aefc32b6 | 10 of 10 passed, as with 695f1ae6. |
 | `./check`, beside other work | f9c9561e | One test failed, for [K199](bugs/a-slow-start-over-refused-a-put.md). |
+| `./check`, alone | 93221c24 | One scenario failed, for [K200](bugs/declare-lost-called-the-dead-keepers.md), and it was stopped. |
 
-No independent check tried to break the fixes of UI1 to UI3, UJ1 to UJ4 or K199.
+No independent check tried to break the fixes of UI1 to UI3, UJ1 to UJ4, K199 or K200.
 
 ## Fixed
 
@@ -79,8 +80,9 @@ The [known issues](../docs/known-issues.md) describe each bug, and link to the a
   - A keeper takes the lead again after a slow start over (K197) even if the old leader has recovered meanwhile.
   - JSON with a field given twice takes the last, where etcd refuses it. That could drop a `compare`.
   - By reading, `bench` excuses earlier gaps in a watch that later fails, and the Node example cannot name a shard for a watch.
-  - `cert list` in an older folder once told a healthy keeper, which had been replaced, to get a new certificate.
+  - `cert list` in an older folder once told a healthy keeper, which had been replaced, to get a new certificate. K200's fix may have mended that.
   - A follower of backups may switch to a certificate that only one keeper trusts yet.
   - In an outage of 9 s, 1,200 renewals at once by the Java example failed.
   - By reading, a Node transaction that holds a `lease.put` waits for a pending grant past its deadline.
   - One run of UI1's script in seven lost leases after its fix, on a starved machine.
+  - By reading, Node's `lease.revoke` ignores a default deadline while its grant is pending. In Python, a lasting error from a second keeper ends a renewal that the first might answer.

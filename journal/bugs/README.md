@@ -289,6 +289,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - [SIGTERM on full disks dropped reads from the audit trail (TX1, UB1, UC1)](a-stop-on-a-full-disk.md)
 - [K155: a keeper that stopped told some calls that it was overloaded](a-stop-that-looked-like-an-overload.md)
 - [A rolling restart refused a put while a keeper started over (K199)](a-slow-start-over-refused-a-put.md)
+- [`declare-lost` called the dead keepers after both sites were replaced (K200)](declare-lost-called-the-dead-keepers.md)
 - [A RangeStream sent erased records, and served a revoked client (TA2, TA3)](a-stream-outlived-its-confirmation.md)
 - [`restore` took a backup that was put back, or another cluster's (K115a, K115b)](a-swapped-backup.md)
 - [A takeover was lost while its keeper started over (K197, and K198, which is open)](a-takeover-lost-while-starting-over.md)

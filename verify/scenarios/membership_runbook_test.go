@@ -120,6 +120,8 @@ func TestBothSitesLostWithTheAdministratorsLatestFile(t *testing.T) {
 		// The runbook starts them after the last, each with a file that lists all three.
 		t.Must(t.Reissue(t.Keepers()))
 		followRunbook(t, t.Keepers())
+		// K200: the runbook needs this only if a slot was stranded. It must find the new keepers.
+		t.Must(firstAdministrator(t).run("declare-lost", "acceptor-1", "acceptor-2"))
 		t.Must(errors.Join(firstAdministrator(t).run("fetch"), firstAdministrator(t).run("apply")))
 	})
 }

@@ -58,8 +58,7 @@ pub async fn run(args: Args) -> Result<()> {
     let ours = Cluster::load(&args.config)?;
     let census = Census::take(&ours).await;
     census.check_own_certificate()?;
-    let later = census.last_committed().await.filter(|it| it.version > ours.version);
-    let cluster = later.unwrap_or_else(|| ours.clone());
+    let cluster = census.later_guide().await.unwrap_or_else(|| ours.clone());
     let mut census = Census::take(&cluster).await;
     let names = Vec::from_iter(BTreeSet::from_iter(args.names));
     let mut waiting = declarations(&census, &names)?;

@@ -73,9 +73,7 @@ pub async fn run(args: Args) -> Result<()> {
         }
     }
     if version > cluster.version {
-        // After `replace --old-is-dead`, only this file says where the new keepers are.
-        let generation = |name| committed.node(name).map(|it| it.generation);
-        if cluster.keepers().any(|it| generation(&it.name).is_some_and(|old| old < it.generation)) {
+        if census.has_new_keepers(&committed) {
             eprintln!("{config:?} has new keepers; run `blindlog fetch`, and then `apply`.");
             return show(&census, Some(FileState::Behind), args.json);
         }

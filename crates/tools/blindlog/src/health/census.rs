@@ -175,6 +175,18 @@ impl<'a> Census<'a> {
         Some(asking.await.ok()?.ok()?.cluster(self.cluster.path()))
     }
 
+    /// The committed configuration, if that is a better guide to the nodes than this census's file.
+    pub async fn later_guide(&self) -> Option<Cluster> {
+        let later = self.last_committed().await.filter(|it| it.version > self.cluster.version);
+        later.filter(|it| !self.has_new_keepers(it))
+    }
+
+    /// After `replace --old-is-dead`, only this census's file says where the new keepers are.
+    pub fn has_new_keepers(&self, committed: &Cluster) -> bool {
+        let generation = |name| committed.node(name).map(|it| it.generation);
+        self.cluster.keepers().any(|it| generation(&it.name).is_some_and(|old| old < it.generation))
+    }
+
     /// The present leader's, or else the latest.
     fn reported(&self, shard: ShardId) -> Option<Membership> {
         let said = self.of_role(Role::Keeper).filter_map(|keeper| keeper.about(shard));

@@ -12,7 +12,7 @@ use crate::output::{say, table};
 pub async fn show(file: &Cluster) -> Result<()> {
     let census = Census::take(file).await;
     // As `status` does, since this too must work in an outage.
-    match census.last_committed().await.filter(|it| it.version > file.version) {
+    match census.later_guide().await {
         Some(later) => {
             eprintln!("Going by version {}; `blindlog fetch` saves it here.", later.version);
             print(&Census::take(&later).await)

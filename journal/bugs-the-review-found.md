@@ -2,7 +2,7 @@
 
 Before the simulator or the model check first ran, the leader's half of `paxos` was reviewed by
 someone who had not written it. Reading found three safety bugs. All were fixed in 83f35a9, and each
-is kept as a story in `crates/core/paxos/tests/scripts`.
+is kept as a story in `crates/protocol/paxos/tests/scripts`.
 
 ## Another keeper's commit point committed the wrong value
 

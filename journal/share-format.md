@@ -1,7 +1,7 @@
 # What a share is made of
 
 Repair must regenerate a share byte for byte, years later and on another processor, so the format
-had to be settled before the first write. `crates/core/dealing/src/lib.rs` specifies it and argues its
+had to be settled before the first write. `crates/protocol/dealing/src/lib.rs` specifies it and argues its
 secrecy. These choices were made by reasoning; the alternatives were not built.
 
 - **Polynomials are fixed by values, not coefficients.** The two are equivalent for secrecy, but

@@ -18,7 +18,7 @@ also runs with cold caches, and that is spread over every function. Comparing ru
 | Four, and rounds for reads half as often | 290 | 3.4 | 32 |
 | Four, and clients' turns twice as long | 309 | 3.0 | 32 |
 
-One thread was best, and cannot carry the peak. So the number now follows the load (`crates/server/reactors`): each thread has its own runtime, all
+One thread was best, and cannot carry the peak. So the number now follows the load (`crates/base/reactors`): each thread has its own runtime, all
 connections share the first, and they spread out within 16 ms of a thread becoming busy. tokio's own runtime cannot do that: it wakes a second worker whenever
 the first has two things to do, and a worker that is held back in a hook keeps the others from being woken.
 

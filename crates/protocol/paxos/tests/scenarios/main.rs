@@ -28,7 +28,7 @@ use values::Values;
 
 const ELECTION_TIMEOUT: Duration = Duration::from_millis(700);
 
-test_each_file::test_each_path! { in "crates/core/paxos/tests/scripts" as script => run }
+test_each_file::test_each_path! { in "crates/protocol/paxos/tests/scripts" as script => run }
 
 fn machines() -> impl Iterator<Item = AcceptorId> {
     (1..=9).map(AcceptorId)

@@ -43,3 +43,4 @@
 - [benchmark-checking](../benchmark-checking.md): checking every answer without keeping a history.
 - [serve-first](../serve-first.md): keepers that serve while they lack values, and a saved list of the live ones.
 - [repair-in-windows](../repair-in-windows.md): refills, rebuilds and `recover` with many pages in flight, and a count that pins no snapshot.
+- [before-the-turns](../before-the-turns.md): a write's cost by thread before the redesign, and an unfinished step to protocol 14.

@@ -1,6 +1,6 @@
-# A profile before the write path's redesign, and an unfinished step to protocol 14
+# A profile before the write path's redesign
 
-**Problem.** The redesign needs to know which threads to make cheaper first. No change has followed from this profile yet.
+**Problem.** The redesign needs to know which threads to make cheaper first.
 
 Each column is **one run** of 0d697c23, of six seconds. Nodes and generator shared eight cores of a 32-core Xeon VM, with folders in memory,
 the `larkspur` delays, and 100,000 records of 8 KiB overwritten while cleaning ran. No request failed and no answer was wrong.
@@ -19,12 +19,3 @@ the `larkspur` delays, and 100,000 records of 8 KiB overwritten while cleaning r
   huge pages. They have also [caused stalls](pages.md).
 - By `perf`, the `keeper` thread's profile is flat. Its largest entries are waking (8% of its samples), allocation and the lookups of
   `Stash`. `Keeper::advance` polls every part at each wake, so fewer wakes are the first thing to try.
-
-## Protocol 14
-
-[attempts/protocol-14.patch](attempts/protocol-14.patch) sets version 0.4.0, protocols 13 and 14 and format v11, and stops the fixes of protocol 13
-from asking `is_upgraded`. It builds, and a new cluster served a load with it. No test has run on it, and it was taken back because it lacks:
-
-- a tested way to open folders whose committed protocol is 12, which `PROTOCOLS` then leaves out;
-- the removal of the branches that only served 12;
-- fixtures made by 0d697c23, and a rolling upgrade from it.

@@ -7,7 +7,7 @@
 use std::ops::RangeInclusive;
 
 /// At most two.
-pub const PROTOCOLS: RangeInclusive<u32> = 12..=13;
+pub const PROTOCOLS: RangeInclusive<u32> = 13..=14;
 
 /// Whether a cluster with this protocol in force may send and store what the release before cannot read.
 pub fn is_upgraded(protocol: u32) -> bool {

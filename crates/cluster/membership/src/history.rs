@@ -58,7 +58,7 @@ impl History {
         let is_clean = |it: &mut Placement| it.left_in.is_some_and(|it| it <= clean_since);
         let mut clean = Vec::from_iter(self.placements.extract_if(.., is_clean));
         clean.sort_by_key(|it| it.left_in);
-        let kept = if config::is_upgraded(cluster.protocol) { STILL_TOLD_MAX } else { 0 };
+        let kept = STILL_TOLD_MAX;
         let still_told =
             clean.into_iter().tail(kept).map(|it| Placement { left_in: NO_LONGER_COUNTS, ..it });
 

@@ -28,7 +28,7 @@ const SURVEYS_MAX: usize = 256;
 impl Api {
     /// See [`config::is_upgraded`].
     pub fn is_upgraded(&self) -> bool {
-        config::is_upgraded(self.host.identity().view().protocol())
+        true
     }
 
     pub async fn kv(

@@ -59,7 +59,7 @@ pub async fn committed(file: &Cluster) -> Result<Cluster> {
 
 /// Release 0.2.0 can neither inherit erasures nor read the audit trail of an upgraded cluster.
 async fn check_protocol(plan: &Plan, cluster: &Cluster) -> Result<()> {
-    let is_upgraded = |it: &Cluster| config::is_upgraded(it.protocol);
+    let is_upgraded = |it: &Cluster| it.protocol >= 13;
     let was_upgraded = plan.old_cluster(cluster, drop).await?.as_ref().is_some_and(is_upgraded);
     if !is_upgraded(cluster) && (was_upgraded || plan.erasures.in_all_shards().next().is_some()) {
         ensure!(

@@ -18,8 +18,8 @@ use config::{Cluster, Role};
 
 /// Those that this release opens, oldest first. One is added whenever anything that a node stores
 /// changes: segments, hard state and shares, a keeper's entries, batches and rows, or its index, by
-/// a new release of that library too. v8 is a8e91248's, and v9 is 695f1ae6's.
-pub const FORMATS: [&str; 3] = ["v8", "v9", "v10"];
+/// a new release of that library too. v8 is a8e91248's, v9 695f1ae6's and v10 0d697c23's.
+pub const FORMATS: [&str; 4] = ["v8", "v9", "v10", "v11"];
 const EXTENSION: &str = ".stamp";
 
 /// The format that a node writes while `protocol` is in force, and those before it.

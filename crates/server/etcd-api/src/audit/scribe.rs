@@ -215,7 +215,7 @@ async fn gather(recorder: &Recorder, taken_bytes: usize, empty_at: &mut Instant)
 
 /// The spool has their ids first, so that a search drops those which the next run stores again.
 async fn lay_out(host: &Host, spool: &Spool, sheets: Vec<Sheet>, are_adopted: bool) -> Pages {
-    let is_upgraded = config::is_upgraded(host.identity().view().protocol());
+    let is_upgraded = true;
     let laid_out = match are_adopted {
         // Then only a page that has all of a sheet can outrank it.
         true => sheets.into_iter().map(|it| vec![it]).collect(),

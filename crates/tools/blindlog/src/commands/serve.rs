@@ -161,13 +161,10 @@ async fn prepare_keeper(
 ) -> Result<(keeper_server::Host, impl Future<Output = Result<()>>)> {
     let has_branches = cluster.partitioning.has_branches();
     let records = move |identity: &net::Identity| {
-        let (identity, audited, upgraded) = (identity.clone(), identity.clone(), identity.clone());
-        let is_upgraded = move || config::is_upgraded(upgraded.view().protocol());
-        let trail = trail::Ledger::following(move || trail_retention(&audited))
-            .with_upgrade(is_upgraded.clone());
+        let (identity, audited) = (identity.clone(), identity.clone());
+        let trail = trail::Ledger::following(move || trail_retention(&audited));
         let (retention, clocks) = (move || retention(&identity), clocks.clone());
         Records::following(retention)
-            .with_upgrade(is_upgraded)
             .with_id_clock(move |own| clocks.agreed(own))
             .with_trail(trail)
             .with_branches(has_branches)

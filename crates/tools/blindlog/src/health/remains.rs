@@ -26,7 +26,7 @@ impl Survey<'_> {
         match (answer.node.role, answer.about(self.shard.id)) {
             (Role::Keeper, Some(status)) => {
                 // Release 0.2.0 leaves its files of format v8 out of `purged_below`.
-                let is_exact = answer.release().is_some_and(|it| config::is_upgraded(it.protocol));
+                let is_exact = answer.release().is_some_and(|it| it.protocol >= 13);
                 match keeper::Status::deserialize(status) {
                     Ok(it) if it.purged_below > slot && (is_exact || it.clear_bytes == 0) => {
                         Remains::Purged

@@ -26,6 +26,8 @@ pub struct Settings {
     pub dealer: Arc<Dealer>,
     pub signing_key: Arc<dyn Sign>,
     pub machine: Arc<dyn StateMachine>,
+    /// See [`config::is_upgraded`].
+    pub is_upgraded: Arc<dyn Fn() -> bool + Send + Sync>,
     pub tuning: Tuning,
     pub store: store::Options,
 }

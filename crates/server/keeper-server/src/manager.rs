@@ -155,6 +155,7 @@ impl ShardManager {
         let (tuning, shards) =
             (self.factory.host.identity().tuning_in(cluster), cluster.shards().len() as u64);
         let machine = (self.factory.machine)();
+        let views = self.factory.host.identity().views();
         Settings {
             name: node.name.clone(),
             id,
@@ -167,6 +168,7 @@ impl ShardManager {
             quorums: cluster.quorums(),
             dealer: self.factory.host.site_keys().borrow().dealer.clone(),
             signing_key: self.factory.signing_key.clone(),
+            is_upgraded: Arc::new(move || config::is_upgraded(views.borrow().protocol())),
             store: store::Options {
                 shards,
                 sealer: dealing::Sealer::new(cluster.sharing, cluster.quorums()),

@@ -179,6 +179,7 @@ impl Scene {
             dealer: Arc::new(fixture::dealer()),
             signing_key: Arc::new(fixture::KEY),
             machine: Arc::new(Records::new(Retention::from(&CLUSTER.tuning))),
+            is_upgraded: Arc::new(|| true),
             tuning: CLUSTER.tuning.clone(),
             store: store::Options { log_bytes_floor: 1 << 20, ..fixture::store_options() },
         };

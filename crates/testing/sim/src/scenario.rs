@@ -55,6 +55,8 @@ pub struct Scenario {
     pub seating: Seating,
     pub second_life: bool,
     pub ids: bool,
+    /// See [`config::is_upgraded`].
+    pub is_upgraded: bool,
     pub quorums: Quorums,
     pub keepers: usize,
     pub sharing: Sharing,
@@ -118,6 +120,7 @@ impl Scenario {
             seating,
             second_life: mode.second_life,
             ids: mode.ids,
+            is_upgraded: dice.random_bool(0.9),
             quorums: quorums(mode, dice),
             keepers: dice.pick(&[2, 3, 3, 3]),
             sharing: dice.pick(&[Sharing::Shamir, Sharing::Ssms]),

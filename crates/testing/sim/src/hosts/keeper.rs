@@ -356,6 +356,10 @@ impl KeeperHost {
             dealer: Arc::new(Keyring::dealer(scenario)),
             signing_key: Arc::new(TestKey(CLUSTER.0)),
             machine: cx.oracle.history.state_machine((&scenario.tuning).into()),
+            is_upgraded: Arc::new({
+                let is_upgraded = scenario.is_upgraded;
+                move || is_upgraded
+            }),
             tuning: scenario.tuning.clone(),
             store: scenario.store_options(),
         };

@@ -512,6 +512,7 @@ pub(super) fn calm(tuning: Tuning, adjust: impl FnOnce(&mut Scenario)) -> Story 
     let mut scenario = Scenario {
         second_life: false,
         ids: false,
+        is_upgraded: true,
         shard: SHARD,
         is_only_shard: false,
         site: Vec::new(),

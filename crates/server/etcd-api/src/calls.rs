@@ -28,7 +28,7 @@ pub enum Part {
 }
 
 /// As a waker it is the transport's.
-struct Agenda(Mutex<Woken>);
+pub struct Agenda(Mutex<Woken>);
 
 struct GuardsWaker(Arc<Agenda>);
 
@@ -59,6 +59,10 @@ impl Calls {
         let (call, handle) = async_task::spawn(unconstrained(call), move |it| agenda.add(it));
         handle.detach();
         self.agenda.add(call);
+    }
+
+    pub fn agenda(&self) -> Arc<Agenda> {
+        self.agenda.clone()
     }
 
     pub fn context_of(&self, part: Part) -> Context<'_> {
@@ -104,6 +108,12 @@ impl Drop for Calls {
 }
 
 impl Agenda {
+    /// Whether the transport or a call waits for the thread.
+    pub fn has_work(&self) -> bool {
+        let woken = self.0.lock();
+        woken.transport || woken.first_call.is_some()
+    }
+
     fn add(&self, call: Runnable) {
         let mut woken = self.0.lock();
         if let Some(runtime) = woken.successor.clone() {

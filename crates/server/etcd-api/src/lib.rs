@@ -44,6 +44,7 @@ mod remote;
 mod rights;
 mod routing;
 mod scatter;
+mod sentry;
 mod session;
 mod tables;
 mod thread_share;
@@ -66,6 +67,7 @@ use quota::KeeperQuota;
 use readers::Readers;
 use rights::Gate;
 use routing::Branches;
+use sentry::Sentry;
 
 /// All that reads a client's bytes before they are a request.
 #[cfg(feature = "fuzz")]
@@ -85,6 +87,7 @@ struct Api {
     host: keeper_server::Host,
     branches: Branches,
     gate: Gate,
+    sentry: Arc<Sentry>,
     quota: KeeperQuota,
     readers: Readers,
     /// A thread for requests that take long even to decode and check.
@@ -109,7 +112,8 @@ pub async fn serve(
     clocks: Arc<Clocks>,
     stop: impl Future<Output = Instant>,
 ) -> anyhow::Result<()> {
-    let gate = Gate::new(host.clone());
+    let sentry = Arc::<Sentry>::default();
+    let gate = Gate::new(host.clone(), sentry.clone());
     let cluster = host.identity().cluster();
     let api = Arc::new(Api {
         quota: KeeperQuota::new(cluster.shards().len(), cluster.tuning.request_timeout),
@@ -124,6 +128,7 @@ pub async fn serve(
         proxies: watch::Proxies::default(),
         upgrade: leases::Upgrade::default(),
         gate,
+        sentry: sentry.clone(),
         readers: Readers::default(),
         large_calls: Reactors::start("large-calls", 1, || ())?.next_place(),
         flushes: audit::Flushes::default(),
@@ -142,6 +147,8 @@ pub async fn serve(
     let shards = api.cluster.shards().iter();
     let mut chores = JoinSet::from_iter(shards.map(|it| api.clone().settle_leases(it.id)));
     chores.spawn(api.clone().tell_the_time());
+    let host = api.host.clone();
+    chores.spawn(async move { sentry.run(&host).await });
     let mut port = Arrivals::open(api.clone()).await?;
     let scribe = audit::Scribe::start(api.host.clone(), api.flushes.clone()).await?;
     let mut connections = JoinSet::new();

@@ -13,6 +13,7 @@
 use std::collections::HashMap;
 use std::fmt::Display;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use config::Client;
@@ -27,13 +28,12 @@ use tokio::time::sleep;
 use tonic::Status;
 
 use crate::errors;
+use crate::sentry::Sentry;
 
 /// A refused client may try again at once, and must not be able to fill the disk with log lines.
 const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(5);
 /// How long a connection that was never admitted stays open, so that its calls are told why.
 const DENIED_CONNECTION_LIFETIME: Duration = Duration::from_secs(10);
-/// The clock may be set while a connection waits for its certificate to expire.
-const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Who is at the other end of a connection.
 #[derive(Clone)]
@@ -55,6 +55,7 @@ pub enum Need<'a> {
 
 pub struct Gate {
     host: Host,
+    sentry: Arc<Sentry>,
     /// By client, so that one cannot hide another. Only an authority can add a name.
     refusals: Mutex<HashMap<Option<String>, Refusals>>,
 }
@@ -77,8 +78,8 @@ struct Refusals {
 type Verdict = Result<(), &'static str>;
 
 impl Gate {
-    pub fn new(host: Host) -> Self {
-        Self { host, refusals: Mutex::default() }
+    pub fn new(host: Host, sentry: Arc<Sentry>) -> Self {
+        Self { host, sentry, refusals: Mutex::default() }
     }
 
     /// A denial is final to a client. So it is given only under a version that some shard confirms as
@@ -142,11 +143,7 @@ impl Gate {
     /// Returns once a connection is to end, because its certificate has expired, or has been revoked,
     /// or its client removed.
     pub async fn until_shut_out(&self, caller: &Caller) {
-        let expired = async {
-            while let Some(left) = caller.proof.time_left() {
-                sleep(left.min(CLOCK_CHECK_INTERVAL)).await;
-            }
-        };
+        let expired = self.sentry.until_no(|| caller.proof.time_left());
         let denied = async {
             if self.denies(caller, Need::Admission) {
                 sleep(DENIED_CONNECTION_LIFETIME).await;

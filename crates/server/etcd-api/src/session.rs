@@ -21,10 +21,10 @@ use tokio::task::coop::unconstrained;
 use tokio::time::timeout;
 
 use crate::backlog::Backlog;
-use crate::calls::{Calls, Part};
+use crate::calls::{Agenda, Calls, Part};
 use crate::connection::Connection;
 use crate::cork::{Cork, Progress};
-use crate::keepalive::{self, Stalled};
+use crate::keepalive::{self, Signs, Stalled};
 use crate::key_life::KeyLife;
 use crate::quota::{CALL_WINDOW_BYTES, CONNECTION_CALLS};
 use crate::receipt::Pinger;
@@ -57,6 +57,15 @@ struct Session {
     /// Ready when the client should open another connection.
     closing: Fuse<BoxFuture<'static, ()>>,
     ending: BoxFuture<'static, anyhow::Result<()>>,
+}
+
+/// What a connection's [`Keepalive`](keepalive::Keepalive) goes by.
+struct Vitals {
+    connection: Arc<Connection>,
+    key_life: Arc<KeyLife>,
+    stream: Stream,
+    agenda: Arc<Agenda>,
+    loss: Mutex<net::LossMonitor>,
 }
 
 pub async fn serve(
@@ -103,12 +112,19 @@ impl Session {
         let mut http = timeout(HANDSHAKE_TIMEOUT, http).await.context("no handshake")??;
         let pings = http.ping_pong().expect("taken once");
         let connection = Connection::new(api, place, caller, sending, receiving);
+        let calls = Calls::new();
+        let vitals = Vitals {
+            connection: connection.clone(),
+            key_life: key_life.clone(),
+            stream: stream.clone(),
+            agenda: calls.agenda(),
+            loss: Mutex::default(),
+        };
         Ok(Box::new(Self {
-            closing: until_closing(connection.clone(), key_life.clone()).boxed().fuse(),
-            ending: until_ending(connection.clone(), key_life, stream.clone(), pings, round_trip)
-                .boxed(),
+            closing: until_closing(connection.clone(), key_life).boxed().fuse(),
+            ending: until_ending(vitals, pings, round_trip).boxed(),
             http,
-            calls: Calls::new(),
+            calls,
             backlog,
             connection,
             stream,
@@ -136,6 +152,7 @@ impl Session {
         if pin!(unconstrained(&mut self.closing)).poll(cx).is_ready() {
             // GOAWAY. Calls that cross it on the wire are still taken, and answered.
             self.connection.is_open.store(false, Relaxed);
+            self.connection.keepalive.rouse();
             self.http.graceful_shutdown();
             self.calls.context_of(Part::Transport).waker().wake_by_ref();
         }
@@ -183,45 +200,58 @@ async fn until_closing(connection: Arc<Connection>, key_life: Arc<KeyLife>) {
 }
 
 async fn until_ending(
-    connection: Arc<Connection>,
-    key_life: Arc<KeyLife>,
-    stream: Stream,
+    vitals: Vitals,
     pings: h2::PingPong,
     round_trip: Duration,
 ) -> anyhow::Result<()> {
-    let Connection { api, caller, tables, keepalive, receipts, is_open, .. } = &*connection;
-    let mut loss = net::LossMonitor::default();
-    // A socket that has failed is for HTTP/2 to report.
-    let sample_loss = || drop(loss.sample(&*socket(&stream)));
-    let is_in_the_way = || {
-        !is_open.load(Relaxed)
-            && (tables.are_large() || key_life.is_ending() || api.is_crowded.load(Relaxed))
-    };
-    let watching = keepalive.watch(
-        Pinger::new(pings, receipts, is_open),
-        round_trip,
-        || api.host.link_is_congested(),
-        || net::is_draining(&*socket(&stream)),
-        is_in_the_way,
-        sample_loss,
-    );
+    let Vitals { connection, stream, .. } = &vitals;
+    let Connection { api, caller, tables, keepalive, receipts, is_open, .. } = &**connection;
+    let watching = keepalive.watch(Pinger::new(pings, receipts, is_open), round_trip, &vitals);
+    let rousing = api.sentry.rouse_while_congested(keepalive);
     tokio::select! {
+        never = rousing => match never {},
         // No stream is reset, since stock clients would send a write again. To them a connection
         // that ends is UNAVAILABLE, and they take only reads to another keeper.
         () = api.closing.until_over() => Ok(()),
         stalled = watching => {
             if stalled.as_ref().is_err_and(|error| error.is::<Stalled>()) {
-                net::reset_on_close(&*socket(&stream))?;
+                net::reset_on_close(&*socket(stream))?;
             }
             stalled
         }
         () = api.gate.until_shut_out(caller) => {
             // The kernel may still hold answers for it.
-            net::reset_on_close(&*socket(&stream))?;
+            net::reset_on_close(&*socket(stream))?;
             anyhow::bail!("its certificate no longer counts")
         }
         () = tables.until_too_large() => anyhow::bail!("its name has no room for it"),
         error = api.host.identity().distrusts(&caller.proof) => Err(error.into()),
+    }
+}
+
+impl Signs for Vitals {
+    fn link_is_congested(&self) -> bool {
+        self.connection.api.host.link_is_congested()
+    }
+
+    fn is_draining(&self) -> bool {
+        net::is_draining(&*socket(&self.stream))
+    }
+
+    fn is_behind(&self) -> bool {
+        self.agenda.has_work()
+    }
+
+    fn is_in_the_way(&self) -> Option<bool> {
+        let Connection { api, tables, is_open, .. } = &*self.connection;
+        (!is_open.load(Relaxed)).then(|| {
+            tables.are_large() || self.key_life.is_ending() || api.is_crowded.load(Relaxed)
+        })
+    }
+
+    /// A socket that has failed is for HTTP/2 to report.
+    fn sample_loss(&self) {
+        _ = self.loss.lock().sample(&*socket(&self.stream));
     }
 }
 

@@ -85,8 +85,7 @@ impl LatestConfiguration {
     }
 
     pub fn is_upgraded(&self) -> bool {
-        Cluster::parse(&self.text(), self.file.path())
-            .is_ok_and(|it| it.protocol >= 13)
+        Cluster::parse(&self.text(), self.file.path()).is_ok_and(|it| it.protocol >= 13)
     }
 
     /// An editor may be saving the file just now, so one that is not valid is passed over. So is one

@@ -123,8 +123,7 @@ impl Collector {
         let has_news = queued.is_some();
         if let Some(Queued { release, gap, end, .. }) = queued {
             let Release { range, live, garbage_bytes_max, .. } = release;
-            let live = live.iter().flat_map(Addresses::iter).filter(|it| range.contains(it));
-            let live = Vec::from_iter(live);
+            let live = Addresses::within(&live, &range);
             let mut absent = compactor.release(range.clone(), &live)?;
             absent.retain(|it| it.slot < end && !gap.contains(&it.slot));
             share_reader.note_incomplete(runs(&absent, &live));

@@ -10,6 +10,7 @@ use parking_lot::{Mutex, RwLock};
 use paxos::{Address, Slot};
 use segments::{Disk, Error, File, Result, Search, Unreadable, read_around_bad_sectors};
 
+use crate::fences::Fences;
 use crate::format::{self, BLOCK_CELLS, Cell, FileId, TRAILER_BYTES, Trailer};
 use crate::name::{End, Name};
 
@@ -60,8 +61,7 @@ enum Table {
     Unread,
     /// While the file is open, or if it has no sound table.
     InMemory(Vec<Cell>),
-    /// With the first address of each block.
-    OnDisk(Trailer, Vec<Address>),
+    OnDisk(Trailer, Fences),
 }
 
 /// One copy of a value, which stays readable even if its file is deleted.
@@ -177,23 +177,18 @@ impl ValueFile {
             };
             let named = Address::all_of(self.first..state.end);
             let range = range.start.max(named.start)..range.end.min(named.end);
-            let cells = state.table.cells(range, &*folder.disk, &*handle, self.id)?;
-            let Some((skipped, cells)) = cells else {
-                drop(state);
-                self.load(folder, &*handle)?;
-                continue;
+            let (source, mut found) = (Arc::new(Source { file: self.clone(), handle }), Vec::new());
+            let visit = |position, cell: Cell| {
+                let is_unreadable = state.unreadable.contains(position);
+                if wanted(cell.address, is_unreadable) {
+                    found.push(Located { cell, position, is_unreadable, source: source.clone() });
+                }
             };
-            let source = Arc::new(Source { file: self.clone(), handle });
-            let cells = (skipped..).zip(cells).filter(|&(at, cell)| {
-                !state.dead.contains(at) && wanted(cell.address, state.unreadable.contains(at))
-            });
-            let located = |(position, cell)| Located {
-                cell,
-                position,
-                is_unreadable: state.unreadable.contains(position),
-                source: source.clone(),
-            };
-            return Ok(Some(cells.map(located).collect()));
+            if state.visit_living(range, &*folder.disk, &*source.handle, visit)? {
+                return Ok(Some(found));
+            }
+            drop(state);
+            self.load(folder, &*source.handle)?;
         }
     }
 
@@ -287,14 +282,39 @@ impl State {
     /// Lets go of the cells in memory, if the file has them in a table.
     pub fn use_table(&mut self, trailer: Option<Trailer>) {
         if let (Some(trailer), Table::InMemory(cells)) = (trailer, &self.table) {
-            let fences = cells.iter().step_by(BLOCK_CELLS).map(|cell| cell.address);
-            self.table = Table::OnDisk(trailer, fences.collect());
+            self.table = Table::OnDisk(trailer, Fences::of(cells));
         }
     }
 
     /// Whether it may have a value that is needed and cannot be read. No compaction may take it then.
     pub fn is_pinned(&self) -> bool {
         self.live_bytes > 0 && (self.unneeded_below.is_some() || !self.unreadable.is_empty())
+    }
+
+    /// Visits the cells in `range` that are not dead, with their positions. Returns false, and
+    /// visits none, if the table must be loaded first.
+    fn visit_living(
+        &self,
+        range: Range<Address>,
+        disk: &dyn Disk,
+        handle: &dyn File,
+        mut visit: impl FnMut(usize, Cell),
+    ) -> Result<bool, Unreadable> {
+        match &self.table {
+            Table::Unread => return Ok(false),
+            Table::InMemory(cells) => {
+                let position = |address| cells.partition_point(|cell| cell.address < address);
+                let positions = position(range.start)..position(range.end);
+                self.dead.for_each_absent(positions, |at| visit(at, cells[at]));
+            }
+            Table::OnDisk(trailer, fences) => {
+                let read = |blocks| read_around_bad_sectors(disk, handle, trailer.place_of(blocks));
+                let Some(cells) = fences.read(&range, read)? else { return Ok(false) };
+                let positions = cells.position(range.start)..cells.position(range.end);
+                self.dead.for_each_absent(positions, |at| visit(at, cells.get(at)));
+            }
+        }
+        Ok(true)
     }
 
     fn is_alive(&self, &Located { cell, position, .. }: &Located) -> bool {
@@ -324,6 +344,20 @@ impl Bits {
         self.0.get(position / 64).is_some_and(|word| word >> (position % 64) & 1 == 1)
     }
 
+    /// A word at a time: a test of each bit would be mispredicted half of the time.
+    fn for_each_absent(&self, positions: Range<usize>, mut visit: impl FnMut(usize)) {
+        for word in positions.start / 64..positions.end.div_ceil(64) {
+            let from_start = u64::MAX << positions.start.saturating_sub(word * 64);
+            let mut absent = !self.0.get(word).unwrap_or(&0) & from_start;
+            while let position = word * 64 + absent.trailing_zeros() as usize
+                && position < positions.end.min(word * 64 + 64)
+            {
+                visit(position);
+                absent &= absent - 1;
+            }
+        }
+    }
+
     fn is_empty(&self) -> bool {
         self.0.iter().all(|&word| word == 0)
     }
@@ -333,35 +367,6 @@ impl Bits {
             self.0.resize(self.0.len().max(position / 64 + 1), 0);
             self.0[position / 64] ^= 1 << (position % 64);
         }
-    }
-}
-
-impl Table {
-    /// The cells in `range`, and how many come before them. None if the table must be loaded first.
-    fn cells(
-        &self,
-        range: Range<Address>,
-        disk: &dyn Disk,
-        handle: &dyn File,
-        id: FileId,
-    ) -> Result<Option<(usize, Vec<Cell>)>, Unreadable> {
-        let within = |skipped: usize, cells: &[Cell]| {
-            let from = cells.partition_point(|cell| cell.address < range.start);
-            let wanted = cells[from..].iter().take_while(|cell| cell.address < range.end);
-            (skipped + from, wanted.copied().collect())
-        };
-        Ok(match self {
-            Self::Unread => None,
-            Self::InMemory(cells) => Some(within(0, cells)),
-            Self::OnDisk(trailer, fences) => {
-                let first = fences.partition_point(|&it| it <= range.start).saturating_sub(1);
-                let end = fences.partition_point(|&it| it < range.end).max(first);
-                let place = trailer.place_of(first..end);
-                let blocks = read_around_bad_sectors(disk, handle, place.clone())?;
-                let cells = format::parse_blocks(&blocks, place, id);
-                cells.map(|cells| within(first * BLOCK_CELLS, &cells))
-            }
-        })
     }
 }
 

@@ -19,12 +19,12 @@ use segments::{Disk, FileWriter, MAC_BYTES, Salt, Search, Unreadable};
 
 const MAGIC: [u8; 4] = [0xb1, 0x1d, 0x7a, 0x1e];
 pub const HEADER_BYTES: usize = 32;
-const CELL_BYTES: usize = 20;
+pub const CELL_BYTES: usize = 20;
 pub const TRAILER_BYTES: usize = 16;
 
 /// A block is read whole to find one cell, and fits in a page.
 pub const BLOCK_CELLS: usize = 128;
-const BLOCK_BYTES: usize = BLOCK_CELLS * CELL_BYTES + MAC_BYTES;
+pub const BLOCK_BYTES: usize = BLOCK_CELLS * CELL_BYTES + MAC_BYTES;
 
 /// A recycled file that is too long by no more than this part is filled with zeros instead of cut:
 /// freeing even a few blocks can hold up the whole device.
@@ -68,6 +68,13 @@ impl FileId {
 }
 
 impl Cell {
+    #[inline]
+    pub fn decode(bytes: &[u8; CELL_BYTES]) -> Self {
+        let mut fields = &bytes[..];
+        let address = Address { slot: Slot(fields.get_u64_le()), index: fields.get_u32_le() };
+        Self { address, offset: fields.get_u32_le(), len: fields.get_u32_le() }
+    }
+
     pub fn frame(&self) -> Range<u64> {
         let start = u64::from(self.offset);
         start..start + HEADER_BYTES as u64 + u64::from(self.len)
@@ -214,12 +221,10 @@ pub fn put_table(
 pub fn parse_blocks(bytes: &[u8], place: Range<u64>, id: FileId) -> Option<Vec<Cell>> {
     let mut cells = Vec::with_capacity(bytes.len() / CELL_BYTES);
     for (block, offset) in bytes.chunks(BLOCK_BYTES).zip(place.clone().step_by(BLOCK_BYTES)) {
-        for mut fields in id.verify(offset, block)?.chunks_exact(CELL_BYTES) {
-            let address = take_address(&mut fields)?;
-            cells.push(Cell { address, offset: fields.get_u32_le(), len: fields.get_u32_le() });
-        }
+        cells.extend(id.verify(offset, block)?.as_chunks().0.iter().map(Cell::decode));
     }
-    (bytes.len() as u64 == place.end - place.start).then_some(cells)
+    let is_whole = bytes.len() as u64 == place.end - place.start;
+    (is_whole && cells.iter().all(|cell| cell.address < Address::END)).then_some(cells)
 }
 
 /// The cell that the header at the start of `frame` describes, and the checksum of its payload.
@@ -237,7 +242,7 @@ fn checked_payload(frame: &[u8], cell: Cell, checksum: u32) -> Option<&[u8]> {
     frame[HEADER_BYTES..].get(..cell.len as usize).filter(|it| crc32fast::hash(it) == checksum)
 }
 
-fn encode_block(cells: &[Cell]) -> Vec<u8> {
+pub fn encode_block(cells: &[Cell]) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(BLOCK_BYTES);
     for cell in cells {
         put_address(cell.address, &mut bytes);

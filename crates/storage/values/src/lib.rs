@@ -11,7 +11,7 @@
 //! ```
 //!
 //! Each file holds ascending addresses, and its name gives their slots. So opening reads no closed
-//! file, and memory holds only a bit for each value and an address for each block of a table.
+//! file, and memory holds only a bit for each value, and an address and a checksum for each block of a table.
 //! Files overlap after a repair or a crash, or where a compaction took a part of one, until they are merged.
 //!
 //! Which values are dead is never stored. The owner says it again and again, with
@@ -40,6 +40,7 @@ mod choice;
 mod compactor;
 mod conversion;
 mod copier;
+mod fences;
 mod file;
 mod format;
 mod load;

@@ -126,28 +126,16 @@ impl<T: Copy + Default> AddressSet<T> {
             |it| it.0,
             |block, added| {
                 let merged = block.iter().merge_by(added.iter().copied(), |a, b| a.0 <= b.0);
-                merged.dedup_by(|a, b| a.0 == b.0).collect()
+                Block::of(&Vec::from_iter(merged.dedup_by(|a, b| a.0 == b.0)))
             },
         );
     }
 
     /// `addresses` are ascending. Returns whether any was there.
     pub fn remove(&mut self, addresses: &[Address]) -> bool {
-        let mut has_changed = false;
-        self.edit(
-            addresses,
-            |&it| it,
-            |block, removed| {
-                let mut removed = removed.iter().copied().peekable();
-                let is_kept = |(address, _): &(Address, T)| {
-                    while removed.next_if(|it| it < address).is_some() {}
-                    has_changed |= removed.peek() == Some(address);
-                    removed.peek() != Some(address)
-                };
-                block.iter().filter(is_kept).collect()
-            },
-        );
-        has_changed
+        let len = self.len;
+        self.edit(addresses, |&it| it, Block::without);
+        self.len < len
     }
 
     /// Gives `change` each block that `addresses` fall into, with those that do.
@@ -155,7 +143,7 @@ impl<T: Copy + Default> AddressSet<T> {
         &mut self,
         mut addresses: &[A],
         address_of: impl Fn(&A) -> Address,
-        mut change: impl FnMut(&Block<T>, &[A]) -> Vec<(Address, T)>,
+        mut change: impl FnMut(&Block<T>, &[A]) -> Block<T>,
     ) {
         while let Some(address) = addresses.first().map(&address_of) {
             let first = self.blocks.get_prev(&address).map_or(address, |(&first, _)| first);
@@ -164,24 +152,45 @@ impl<T: Copy + Default> AddressSet<T> {
                 self.blocks.range((Excluded(first), Unbounded)).next().map(|(&next, _)| next);
             let count =
                 addresses.partition_point(|it| next.is_none_or(|next| address_of(it) < next));
-            let mut changed = change(&block, addresses.split_off(..count).expect("they are there"));
-            self.len = self.len + changed.len() - block.notes.len();
-            if let Some(next) = next.filter(|_| (1..BLOCK_ADDRESSES_MIN).contains(&changed.len())) {
-                changed.extend(self.blocks.remove(&next).expect("it was just found").iter());
+            let changed = change(&block, addresses.split_off(..count).expect("they are there"));
+            self.len = self.len + changed.notes.len() - block.notes.len();
+            let joined = next.filter(|_| (1..BLOCK_ADDRESSES_MIN).contains(&changed.notes.len()));
+            if joined.is_none() && changed.notes.len() <= BLOCK_ADDRESSES_MAX {
+                self.put(changed);
+                continue;
             }
-            let blocks = changed.len().div_ceil(BLOCK_ADDRESSES_MAX).max(1);
-            for block in changed.chunks(changed.len().div_ceil(blocks).max(1)) {
-                let addresses = block.iter().map(|it| it.0).collect();
-                let notes = block.iter().map(|it| it.1).collect();
-                self.blocks.insert(block[0].0, Block { addresses, notes });
-            }
+            let joined = joined.and_then(|next| self.blocks.remove(&next)).unwrap_or_default();
+            let noted = Vec::from_iter(changed.iter().chain(joined.iter()));
+            let blocks = noted.len().div_ceil(BLOCK_ADDRESSES_MAX);
+            noted.chunks(noted.len().div_ceil(blocks)).for_each(|it| self.put(Block::of(it)));
+        }
+    }
+
+    fn put(&mut self, block: Block<T>) {
+        if let Some(first) = block.addresses.iter().next() {
+            self.blocks.insert(first, block);
         }
     }
 }
 
 impl<T: Copy> Block<T> {
+    fn of(noted: &[(Address, T)]) -> Self {
+        let addresses = noted.iter().map(|it| it.0).collect();
+        Self { addresses, notes: noted.iter().map(|it| it.1).collect() }
+    }
+
     fn iter(&self) -> impl Iterator<Item = (Address, T)> {
         self.addresses.iter().zip(self.notes.iter().copied())
+    }
+
+    fn without(&self, removed: &[Address]) -> Self {
+        let (addresses, positions) = self.addresses.without(removed);
+        let (mut notes, mut from) = (Vec::with_capacity(self.notes.len()), 0);
+        for end in positions.into_iter().chain([self.notes.len()]) {
+            notes.extend_from_slice(&self.notes[from..end]);
+            from = end + 1;
+        }
+        Self { addresses, notes: notes.into() }
     }
 }
 

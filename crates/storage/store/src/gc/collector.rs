@@ -272,8 +272,7 @@ impl Collector {
         let (range, lists) = self.releaser.next(&live, is_low).expect("it is due");
         self.released_to = self.released_to.max(live.as_of);
         self.compactor.allow_garbage(if is_low { 0 } else { allowed });
-        let live =
-            Vec::from_iter(lists.iter().flat_map(Addresses::iter).filter(|it| range.contains(it)));
+        let live = Addresses::within(&lists, &range);
         Ok(self.compactor.release(range, &live)?)
     }
 }

@@ -81,7 +81,7 @@ impl Appender {
             self.values.0.add_open(file);
             self.writer.as_mut().expect("just begun").keep_checksum();
         }
-        self.put(address, pieces)
+        self.put(address, pieces, format::checksum(pieces))
     }
 
     /// Makes all values durable, and then visible to readers.
@@ -181,10 +181,10 @@ impl Appender {
         Ok(())
     }
 
-    pub(crate) fn put(&mut self, address: Address, pieces: &[&[u8]]) -> Result<()> {
+    pub(crate) fn put(&mut self, address: Address, pieces: &[&[u8]], checksum: u32) -> Result<()> {
         let (output, writer) =
             self.output.as_mut().zip(self.writer.as_mut()).expect("it has begun");
-        output.cells.push(format::put_frame(address, pieces, output.file.id, writer)?);
+        output.cells.push(format::put_frame(address, pieces, checksum, output.file.id, writer)?);
         Ok(())
     }
 

@@ -13,7 +13,7 @@ use segments::{Error, Result, Unreadable, WriteBuffer};
 use crate::file::{Located, ValueFile};
 use crate::name::End;
 use crate::reader::{place_of, runs};
-use crate::{Appender, Convert, Values};
+use crate::{Appender, Convert, Values, format};
 
 /// A read ends where the next survivor is further off than this part of a piece: 64 KiB at least,
 /// which take a solid-state disk about as long as being asked again.
@@ -262,30 +262,38 @@ impl Copier {
         };
         let length = length.unwrap_or(0);
 
-        for copy in survivors.drain(..count.max(1)) {
+        // An atomic change for each value would wait until its bytes had been stored.
+        let (taken, mut put_bytes) = (count.max(1), 0);
+        for copy in survivors.range(..taken) {
             *copied_bytes += copy.cell.stored_bytes();
             let frame = blocks[..length].get((copy.cell.frame().start - start) as usize..);
             // It may be larger than the buffer, or lie beside a bad sector.
             let alone;
-            let payload = match copy.cell.payload(frame.unwrap_or_default(), source.file.id) {
+            let payload = match copy.cell.summed_payload(frame.unwrap_or_default(), source.file.id)
+            {
                 Some(payload) => Some(payload),
                 None => {
-                    alone = self.values.read_once(std::slice::from_ref(&copy));
+                    alone = self.values.read_once(std::slice::from_ref(copy));
                     if alone.is_empty() && copy.is_alive() {
                         return Err(Unreadable(io::Error::other("of a live value")).into());
                     }
-                    alone.first().map(|(_, payload)| &payload[..])
+                    alone.first().map(|(_, payload)| (&payload[..], format::checksum(&[payload])))
                 }
             };
-            if let Some(payload) = payload
+            if let Some((payload, checksum)) = payload
                 && copied.replace(copy.cell.address) != Some(copy.cell.address)
             {
                 let convert = self.convert.as_ref().filter(|_| !self.stays_old);
                 let converted = convert.map(|convert| convert(payload)).transpose()?;
-                self.output.put(copy.cell.address, &[converted.as_deref().unwrap_or(payload)])?;
-                meters::COMPACTED_BYTES.inc_by(copy.cell.stored_bytes());
+                let new = converted.as_deref().unwrap_or(payload);
+                let is_same = std::ptr::eq(new, payload);
+                let checksum = if is_same { checksum } else { format::checksum(&[new]) };
+                self.output.put(copy.cell.address, &[new], checksum)?;
+                put_bytes += copy.cell.stored_bytes();
             }
         }
+        survivors.drain(..taken);
+        meters::COMPACTED_BYTES.inc_by(put_bytes);
         Ok(wanted_bytes as f64 / step_bytes as f64)
     }
 

@@ -24,7 +24,8 @@ pub(crate) struct Blocks {
 
 impl Fences {
     pub fn of(cells: &[Cell]) -> Self {
-        let fence = |block: &[Cell]| (block[0].address, crc32fast::hash(&format::encode_block(block)));
+        let fence =
+            |block: &[Cell]| (block[0].address, crc32fast::hash(&format::encode_block(block)));
         let (firsts, checksums) = cells.chunks(BLOCK_CELLS).map(fence).unzip();
         Self { firsts, checksums }
     }
@@ -40,7 +41,8 @@ impl Fences {
         let end = self.firsts.partition_point(|&it| it < range.end).max(first);
         let bytes = read(first..end)?;
         let blocks = bytes.chunks(BLOCK_BYTES).map(|it| &it[..it.len().saturating_sub(MAC_BYTES)]);
-        let is_intact = blocks.clone().map(crc32fast::hash).eq(self.checksums[first..end].iter().copied());
+        let is_intact =
+            blocks.clone().map(crc32fast::hash).eq(self.checksums[first..end].iter().copied());
         let count: usize = blocks.map(|block| block.len() / CELL_BYTES).sum();
         let positions = first * BLOCK_CELLS..first * BLOCK_CELLS + count;
         Ok(is_intact.then_some(Blocks { bytes, positions }))

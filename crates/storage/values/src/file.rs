@@ -300,20 +300,23 @@ impl State {
         handle: &dyn File,
         mut visit: impl FnMut(usize, Cell),
     ) -> Result<bool, Unreadable> {
-        match &self.table {
+        let (in_memory, blocks) = match &self.table {
             Table::Unread => return Ok(false),
-            Table::InMemory(cells) => {
-                let position = |address| cells.partition_point(|cell| cell.address < address);
-                let positions = position(range.start)..position(range.end);
-                self.dead.for_each_absent(positions, |at| visit(at, cells[at]));
-            }
+            Table::InMemory(cells) => (&cells[..], None),
             Table::OnDisk(trailer, fences) => {
                 let read = |blocks| read_around_bad_sectors(disk, handle, trailer.place_of(blocks));
-                let Some(cells) = fences.read(&range, read)? else { return Ok(false) };
-                let positions = cells.position(range.start)..cells.position(range.end);
-                self.dead.for_each_absent(positions, |at| visit(at, cells.get(at)));
+                let Some(blocks) = fences.read(&range, read)? else { return Ok(false) };
+                (&[][..], Some(blocks))
             }
-        }
+        };
+        let position = |address| match &blocks {
+            Some(blocks) => blocks.position(address),
+            None => in_memory.partition_point(|cell| cell.address < address),
+        };
+        // `visit` is called in one place, so that it is inlined.
+        self.dead.for_each_absent(position(range.start)..position(range.end), |at| {
+            visit(at, blocks.as_ref().map_or_else(|| in_memory[at], |blocks| blocks.get(at)));
+        });
         Ok(true)
     }
 

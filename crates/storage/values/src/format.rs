@@ -87,9 +87,14 @@ impl Cell {
 
     /// The payload, if `frame` starts with this cell's, intact.
     pub fn payload<'a>(&self, frame: &'a [u8], id: FileId) -> Option<&'a [u8]> {
+        Some(self.summed_payload(frame, id)?.0)
+    }
+
+    /// With its checksum.
+    pub fn summed_payload<'a>(&self, frame: &'a [u8], id: FileId) -> Option<(&'a [u8], u32)> {
         let (found, checksum) = parse_header(frame, self.offset, id)?;
         let payload = checked_payload(frame, found, checksum)?;
-        ((found.address, found.len) == (self.address, self.len)).then_some(payload)
+        ((found.address, found.len) == (self.address, self.len)).then_some((payload, checksum))
     }
 }
 
@@ -111,23 +116,28 @@ impl Trailer {
     }
 }
 
-/// The payload is the concatenation of `pieces`.
+pub fn checksum(pieces: &[&[u8]]) -> u32 {
+    let mut checksum = crc32fast::Hasher::new();
+    pieces.iter().for_each(|piece| checksum.update(piece));
+    checksum.finalize()
+}
+
+/// The payload is the concatenation of `pieces`, and has this [`checksum`].
 pub fn put_frame(
     address: Address,
     pieces: &[&[u8]],
+    checksum: u32,
     id: FileId,
     to: &mut FileWriter,
 ) -> io::Result<Cell> {
     let len: usize = pieces.iter().map(|piece| piece.len()).sum();
     let cell = Cell { address, offset: to.offset(), len: len.try_into().expect("below 4 GiB") };
-    let mut checksum = crc32fast::Hasher::new();
-    pieces.iter().for_each(|piece| checksum.update(piece));
     let mut header = [0; HEADER_BYTES - MAC_BYTES];
     let mut fields = &mut header[..];
     fields.put_slice(&MAGIC);
     put_address(address, &mut fields);
     fields.put_u32_le(cell.len);
-    fields.put_u32_le(checksum.finalize());
+    fields.put_u32_le(checksum);
     id.put_checked(&header, to)?;
     pieces.iter().try_for_each(|piece| to.put(piece))?;
     Ok(cell)

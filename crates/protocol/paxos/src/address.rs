@@ -199,7 +199,8 @@ mod tests {
     fn any_addresses_can_be_removed_from_a_list() {
         let address = |(slot, index)| Address { slot: Slot(slot), index };
         let all = [(0, 0), (0, 1), (0, 900), (1, 0), (1, u32::MAX), (2, 0), (300, 7)].map(address);
-        let chosen = |set: u32| Vec::from_iter((0..7).filter(|at| set >> at & 1 == 1).map(|at| all[at]));
+        let chosen =
+            |set: u32| Vec::from_iter((0..7).filter(|at| set >> at & 1 == 1).map(|at| all[at]));
         for (listed, removed) in (0..1 << 14).map(|sets| (sets >> 7, sets & 127)) {
             let (rest, positions) = Addresses::from_iter(chosen(listed)).without(&chosen(removed));
             assert_eq!(rest, Addresses::from_iter(chosen(listed & !removed)));

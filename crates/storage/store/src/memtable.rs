@@ -5,15 +5,15 @@
 //! to keep the stack short: small ones by the applier, large ones by the maintainer, for whom no
 //! client waits. Each run has a hash table, so a lookup seldom compares keys.
 
+use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 
 use hashbrown::HashTable;
-use itertools::Itertools;
 use paxos::Slot;
 
 use crate::batch::Write;
-use crate::merge::{KeyRange, Layer};
+use crate::merge::{KeyRange, Keyed, Layer, merge};
 use crate::row::Place;
 use crate::write_set::Hashed;
 use crate::{Progress, Row};
@@ -26,6 +26,8 @@ const LARGE_RUN_BYTES: usize = 64 << 10;
 
 /// A large merge reports a step for so many rows, which take about a millisecond.
 pub(crate) const STEP_ROWS: usize = 4096;
+
+const HASHES_AT_ONCE: usize = 64;
 
 #[derive(Clone, Default)]
 pub struct Memtable {
@@ -68,6 +70,7 @@ impl Memtable {
         for Write { key, put } in writes {
             run.push(key, |bytes| put.iter().for_each(|put| put.place.pack(put.head, bytes)));
         }
+        run.hash_keys();
         self.runs.push(Arc::new(run));
     }
 
@@ -150,13 +153,14 @@ impl Memtable {
             }
             run.push(key, |bytes| bytes.extend_from_slice(row));
         }
+        run.hash_keys();
         Some(Merged { positions, run })
     }
 }
 
 impl Run {
     fn with_room(last: Slot, rows: usize, bytes: usize) -> Self {
-        let (sorted, hashed) = (Vec::with_capacity(rows), HashTable::with_capacity(rows));
+        let (sorted, hashed) = (Vec::with_capacity(rows), HashTable::new());
         Self { last, bytes: Vec::with_capacity(bytes), sorted, hashed }
     }
 
@@ -166,10 +170,20 @@ impl Run {
         self.bytes.extend_from_slice(key);
         pack_row(&mut self.bytes);
         let [key_at, row, end] = [start, start + key.len(), self.bytes.len()].map(offset);
-        let cell = Cell { key: key_at, row, end };
-        self.sorted.push(cell);
-        let hash = |key| Hashed::new(key).hash;
-        self.hashed.insert_unique(hash(key), cell, |cell| hash(cell.key(&self.bytes)));
+        self.sorted.push(Cell { key: key_at, row, end });
+    }
+
+    /// In a loop of its own, where the processor's cache misses overlap.
+    fn hash_keys(&mut self) {
+        let hash = |cell: &Cell| Hashed::new(cell.key(&self.bytes)).hash;
+        self.hashed = HashTable::with_capacity(self.sorted.len());
+        for cells in self.sorted.chunks(HASHES_AT_ONCE) {
+            let mut hashes = [0; HASHES_AT_ONCE];
+            hashes.iter_mut().zip(cells).for_each(|(to, cell)| *to = hash(cell));
+            for (&cell, own) in cells.iter().zip(hashes) {
+                self.hashed.insert_unique(own, cell, hash);
+            }
+        }
     }
 
     fn get(&self, hash: u64, key: &[u8]) -> Option<&[u8]> {
@@ -202,14 +216,17 @@ impl Cell {
 }
 
 fn merged<'a>(runs: &'a [Arc<Run>], range: KeyRange) -> impl Iterator<Item = Packed<'a>> + use<'a> {
-    let by_age =
-        runs.iter().zip(seek(runs, range.0)).rev().enumerate().map(|(age, (run, first))| {
-            let cells = run.range(first.start, range.1).iter();
-            cells.map(move |cell| (cell.key(&run.bytes), age, cell.row(&run.bytes)))
-        });
-    itertools::kmerge_by(by_age, |a: &(_, _, _), b: &(_, _, _)| (a.0, a.1) < (b.0, b.1))
-        .dedup_by(|newer, older| newer.0 == older.0)
-        .map(|(key, _, row)| (key, row))
+    let layers = runs.iter().zip(seek(runs, range.0)).rev().map(|(run, first)| {
+        let (cells, bytes) = (run.range(first.start, range.1).iter(), &run.bytes[..]);
+        cells.map(move |cell| Ok::<_, Infallible>((cell.key(bytes), cell.row(bytes))))
+    });
+    merge(layers).map(|Ok(packed)| packed)
+}
+
+impl Keyed for Packed<'_> {
+    fn key(&self) -> &[u8] {
+        self.0
+    }
 }
 
 /// For each run, an empty range where `key` is or would be.
@@ -244,6 +261,7 @@ fn unpack(row: &[u8]) -> Option<Row> {
 mod tests {
     use std::collections::BTreeMap;
 
+    use itertools::Itertools;
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};
 

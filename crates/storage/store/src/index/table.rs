@@ -137,11 +137,11 @@ impl TableReader {
     }
 
     /// All from that key on, in large reads that pass the cache by.
-    pub fn items<'a>(
+    pub fn reads_from<'a>(
         &'a self,
         from: &'a [u8],
-    ) -> Result<impl Iterator<Item = Result<InternalValue>>> {
-        let mut handles = self.blocks_from(from, Wait::ForDisk)?;
+    ) -> impl Iterator<Item = Result<Vec<InternalValue>>> {
+        let mut handles = std::iter::once(self.blocks_from(from, Wait::ForDisk)).flatten_ok();
         let read = move |handles: &[BlockHandle]| {
             let (start, last) = (*handles[0].offset(), handles[handles.len() - 1]);
             let bytes = read_span(
@@ -159,13 +159,16 @@ impl TableReader {
             Ok(items)
         };
         let next = move || {
-            let some = Vec::from_iter(handles.by_ref().take(READ_AHEAD_BLOCKS));
+            let some: Vec<_> = match handles.by_ref().take(READ_AHEAD_BLOCKS).collect() {
+                Ok(some) => some,
+                Err(error) => return Some(Err(error)),
+            };
             // Nothing else is read ahead.
             let (end, bytes) = (*some.last()?.offset(), NonZeroU64::new(1 << 20));
             _ = rustix::fs::fadvise(&self.file, end, bytes, Advice::WillNeed);
             Some(read(&some))
         };
-        Ok(std::iter::from_fn(next).flatten_ok())
+        std::iter::from_fn(next)
     }
 
     /// `hash` is the filter's hash of `key`. A table has at most one version of a key.

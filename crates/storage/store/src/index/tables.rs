@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::table::TableReader;
 use super::{Checkpoint, IndexScrub, Mark, lanes};
-use crate::merge::{KeyRange, Layer};
+use crate::merge::{KeyRange, Keyed, Layer, merge};
 use crate::{Error, IndexSize, Result, Row, Wait};
 
 /// Rows' keys are stored after this byte, which also allows for the empty key.
@@ -180,17 +180,29 @@ pub fn items<'a>(
     runs: &'a [Run],
     (from, to): KeyRange<'a>,
 ) -> impl Iterator<Item = Result<InternalValue>> {
-    fn key(item: &Result<InternalValue>) -> Option<&[u8]> {
-        item.as_ref().ok().map(|it| &*it.key.user_key)
+    let layer = move |run: &'a Run| {
+        let mut reads = tables_from(run, from).iter().flat_map(move |table| table.reads_from(from));
+        let mut read = Vec::new().into_iter();
+        std::iter::from_fn(move || {
+            loop {
+                if let Some(item) = read.next() {
+                    return Some(Ok(item));
+                }
+                match reads.next()? {
+                    Ok(items) => read = items.into_iter(),
+                    Err(error) => return Some(Err(error)),
+                }
+            }
+        })
+    };
+    let is_past = move |item: &InternalValue| to.is_some_and(|to| item.key() >= to);
+    merge(runs.iter().map(layer)).take_while(move |item| !item.as_ref().is_ok_and(is_past))
+}
+
+impl Keyed for InternalValue {
+    fn key(&self) -> &[u8] {
+        &self.key.user_key
     }
-    let runs = runs.iter().enumerate().map(|(age, run)| {
-        let tables = tables_from(run, from).iter().map(|table| table.items(from));
-        tables.flatten_ok().map(move |item| (item.flatten(), age))
-    });
-    // Errors come first, and none is dropped. Boxed, since the heap moves its iterators about.
-    let items = runs.map(Box::new).kmerge_by(|a, b| (key(&a.0), a.1) < (key(&b.0), b.1));
-    let items = items.map(|(item, _)| item).dedup_by(|a, b| a.is_ok() && key(a) == key(b));
-    items.take_while(move |item| to.is_none() || key(item) < to)
 }
 
 fn tables_from<'a>(run: &'a Run, key: &[u8]) -> &'a [Arc<TableReader>] {

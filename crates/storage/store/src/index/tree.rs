@@ -12,7 +12,6 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use itertools::Itertools;
 use lsm_tree::{InternalValue, ValueType};
 use parking_lot::Mutex;
 
@@ -115,10 +114,13 @@ impl Tree {
         derived: &[u8],
         beneath: &[Run],
     ) -> Result<()> {
+        let mut encoded = encode_key(&[]);
+        let prefix_bytes = encoded.len();
         let rows = memtable.packed().map(|(key, row)| {
-            let key = encode_key(key);
-            let is_gone = row == DELETED && find(beneath, &key, Wait::ForDisk)?.is_none();
-            Ok(item(&key, (!is_gone).then_some(row)))
+            encoded.truncate(prefix_bytes);
+            encoded.extend_from_slice(key);
+            let is_gone = row == DELETED && find(beneath, &encoded, Wait::ForDisk)?.is_none();
+            Ok(item(&encoded, (!is_gone).then_some(row)))
         });
         let label = postcard::to_stdvec(label).expect("a Vec has room");
         let (first, rest) = derived.split_at(derived.len().min(DERIVED_FIRST_BYTES));
@@ -169,17 +171,19 @@ impl Tree {
         let is_dropped = |item: &InternalValue| {
             if item.is_tombstone() { is_deepest } else { forgets_deletes && item.value == DELETED }
         };
-        let failure = OnceLock::new();
+        let (failure, step_bytes) = (OnceLock::new(), self.headroom.step_bytes());
         let write_part = |range| {
             let mut passed_bytes = 0;
-            let items = items(&merge.inputs, range).filter_ok(|it| !is_dropped(it)).map(|item| {
-                let item = item?;
-                passed_bytes += (item.key.user_key.len() + item.value.len()) as u64;
-                if passed_bytes >= self.headroom.step_bytes() {
+            let items = items(&merge.inputs, range).filter(|it| !it.as_ref().is_ok_and(is_dropped));
+            let items = items.map(|item| {
+                if let Ok(InternalValue { key, value }) = &item {
+                    passed_bytes += (key.user_key.len() + value.len()) as u64;
+                }
+                if passed_bytes >= step_bytes {
                     passed_bytes = 0;
                     self.headroom.check_merge()?;
                 }
-                Ok(item)
+                item
             });
             // A part is a little larger if its blocks straddle its ends.
             self.write_run(items, TABLE_BYTES * 5 / 4).map_err(|error| _ = failure.set(error)).ok()

@@ -52,9 +52,9 @@ pub fn write_table(
     let cipher = keyring.draw_from_system()?;
     let mut output = Output { file, cipher, unwritten: Vec::new(), offset: 0 };
     let (mut hashes, mut fences, mut encoded) = (Vec::new(), Fences::default(), Vec::new());
-    let (mut first_key, mut last_key) = (None, None);
+    let (mut block, mut first_key, mut last_key) = (Vec::new(), None, None);
     while output.offset < bytes_max
-        && let block @ [first, ..] = &next_block(items)?[..]
+        && let block @ [first, ..] = next_block(items, &mut block)?
     {
         encoded.clear();
         DataBlock::encode_into(&mut encoded, block, RESTART_INTERVAL, HASH_RATIO)?;
@@ -75,10 +75,12 @@ pub fn write_table(
     Ok(Listing { id, first_key, last_key, bytes: output.offset, filter, fences, form })
 }
 
-fn next_block(
+fn next_block<'a>(
     items: &mut impl Iterator<Item = Result<InternalValue>>,
-) -> Result<Vec<InternalValue>> {
-    let (mut block, mut bytes) = (Vec::with_capacity(64), 0);
+    block: &'a mut Vec<InternalValue>,
+) -> Result<&'a [InternalValue]> {
+    let mut bytes = 0;
+    block.clear();
     while bytes < BLOCK_BYTES
         && let Some(item) = items.next().transpose()?
     {

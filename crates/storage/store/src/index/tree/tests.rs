@@ -2,6 +2,7 @@ use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 
 use config::Tuning;
+use itertools::Itertools;
 use lsm_tree::AbstractTree;
 use lsm_tree::coding::Decode;
 use lsm_tree::table::block::Header;

@@ -1,5 +1,6 @@
 //! [`Values`] is the folder's list of files. Any thread may read through it while others write.
 
+use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -9,6 +10,7 @@ use parking_lot::{Mutex, RwLock};
 use paxos::{Address, Slot};
 use segments::{Disk, Result};
 
+use crate::cold::{Object, Stub};
 use crate::file::{Folder, Located, ValueFile, or_no_copies};
 use crate::name::{End, Name, check_name};
 
@@ -53,6 +55,8 @@ struct Catalog {
     /// By first slot.
     closed: Vec<Closed>,
     closed_bytes: u64,
+    /// The part of those that lies only in the bucket.
+    cold_bytes: u64,
     open: Vec<Arc<ValueFile>>,
 }
 
@@ -63,6 +67,7 @@ struct Closed {
     file: Arc<ValueFile>,
     end: Slot,
     bytes: u64,
+    cold_bytes: u64,
     /// The furthest end of this file and all before it.
     reach: Slot,
 }
@@ -71,8 +76,13 @@ impl Values {
     /// All that it then holds is durable.
     pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
         segments::replay(&*disk)?;
-        let (values, unfinished) = Self::list(disk, options)?;
+        let (values, unfinished, superseded) = Self::list(disk, options)?;
         let folder = &values.0.folder;
+        if !superseded.is_empty() {
+            // A killed process may have left the stub's name unsynced.
+            folder.disk.sync_names()?;
+            superseded.iter().try_for_each(|name| folder.disk.remove(name))?;
+        }
         for (file, name) in &unfinished {
             if name.end == End::Open {
                 let handle = folder.disk.open_to_write(&name.to_string())?;
@@ -88,11 +98,11 @@ impl Values {
 
     /// Reads a folder as [`Values::open`] would leave it, and changes nothing.
     pub fn open_read_only(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
-        let (values, mut unfinished) = Self::list(segments::as_replayed(disk)?, options)?;
+        let (values, mut unfinished, _) = Self::list(segments::as_replayed(disk)?, options)?;
         unfinished.retain(|(_, name)| name.end == End::Open);
         for (file, name) in &unfinished {
             let folder = &values.0.folder;
-            folder.open(*name, file.id)?.map(|it| file.load(folder, &*it)).transpose()?;
+            folder.open(*name, file.id, None)?.map(|it| file.load(folder, &*it)).transpose()?;
         }
         unfinished.iter().for_each(|(file, _)| values.0.update(file));
         Ok(values)
@@ -105,9 +115,15 @@ impl Values {
         catalog.open.iter().map(|file| file.end()).chain(closed).max().unwrap_or_default()
     }
 
+    /// Of all files, those in [cold](crate::cold) storage too.
     pub fn bytes_on_disk(&self) -> u64 {
+        self.0.catalog.read().bytes()
+    }
+
+    /// The part of those that the folder itself holds.
+    pub fn local_bytes(&self) -> u64 {
         let catalog = self.0.catalog.read();
-        catalog.closed_bytes + catalog.open.iter().map(|file| file.state.read().bytes).sum::<u64>()
+        catalog.bytes() - catalog.cold_bytes
     }
 
     /// Whether writers should wait for the compactor, which is far behind and has work to do. They
@@ -168,25 +184,40 @@ impl Values {
         std::mem::take(&mut self.0.damaged.lock())
     }
 
-    /// With the closed files in its catalog, and the others beside it.
-    fn list(disk: Arc<dyn Disk>, options: Options) -> Result<(Self, Unfinished)> {
+    /// With the closed files in its catalog, and the others beside it. Also returns the names of the
+    /// files that a stub has superseded.
+    fn list(disk: Arc<dyn Disk>, options: Options) -> Result<(Self, Unfinished, Vec<String>)> {
         let names = disk.list()?;
         names.iter().try_for_each(|(name, _)| check_name(name))?;
-        let names = names.into_iter();
-        let mut names =
-            Vec::from_iter(names.filter_map(|(name, bytes)| Some((Name::parse(&name)?, bytes))));
-        names.sort_by_key(|(name, _)| (name.first, name.serial));
+        let tier = Arc::default();
+        let stubs = names.iter().filter_map(|(text, bytes)| {
+            let (name, stub) = Stub::parse(text)?;
+            Some((text, name, stub.length, Some(Object::new(name, stub, *bytes, &tier))))
+        });
+        let files =
+            names.iter().filter_map(|(text, bytes)| Some((text, Name::parse(text)?, *bytes, None)));
+        let (mut names, mut superseded, mut cold) = (Vec::new(), Vec::new(), HashSet::new());
+        for (text, name, bytes, object) in stubs.chain(files) {
+            if cold.contains(&name.id(options.owner)) {
+                superseded.push(text.clone());
+            } else {
+                cold.extend(object.as_ref().map(|_| name.id(options.owner)));
+                names.push((name, bytes, object));
+            }
+        }
+        names.sort_by_key(|(name, ..)| (name.first, name.serial));
         let values = Self(Arc::new(Shared {
             folder: Folder {
                 disk,
                 handles: Mutex::new(LruCache::unbounded()),
                 recycles: true.into(),
                 has_missed_deaths: false.into(),
+                tier,
             },
             options: Options { file_bytes: options.file_bytes.min(FILE_BYTES_MAX), ..options },
             catalog: RwLock::default(),
             restructuring: Mutex::default(),
-            next_serial: names.iter().map(|(name, _)| name.serial + 1).max().unwrap_or(0).into(),
+            next_serial: names.iter().map(|(name, ..)| name.serial + 1).max().unwrap_or(0).into(),
             donations: 0.into(),
             damaged: Mutex::default(),
             has_new_garbage: false.into(),
@@ -195,12 +226,21 @@ impl Values {
             partial_bytes: 0.into(),
             committed_bytes: 0.into(),
         }));
-        let files =
-            names.iter().map(|&(name, bytes)| (ValueFile::new(name, options.owner, bytes), name));
+        let files = names.into_iter().map(|(name, bytes, object)| {
+            let file = ValueFile::new(name, options.owner, bytes);
+            file.state.write().object = object;
+            (file, name)
+        });
         let (found, unfinished): (Vec<_>, Vec<_>) =
             files.partition(|(_, name)| matches!(name.end, End::At(_)));
         found.iter().for_each(|(file, _)| values.0.update(file));
-        Ok((values, unfinished))
+        Ok((values, unfinished, superseded))
+    }
+}
+
+impl Catalog {
+    fn bytes(&self) -> u64 {
+        self.closed_bytes + self.open.iter().map(|file| file.state.read().bytes).sum::<u64>()
     }
 }
 
@@ -240,21 +280,26 @@ impl Shared {
         self.catalog.write().open.push(file);
     }
 
-    /// Takes note that `file` has been closed, truncated or deleted.
+    /// Takes note that `file` has been closed, truncated, moved or deleted.
     pub fn update(&self, file: &Arc<ValueFile>) {
-        let Catalog { closed, closed_bytes, open } = &mut *self.catalog.write();
+        let Catalog { closed, closed_bytes, cold_bytes: all_cold_bytes, open } =
+            &mut *self.catalog.write();
         open.retain(|it| !Arc::ptr_eq(it, file));
         let from = closed.partition_point(|it| it.file.first < file.first);
         let same_first = closed[from..].iter().take_while(|it| it.file.first == file.first);
         let at = from + same_first.take_while(|it| !Arc::ptr_eq(&it.file, file)).count();
         if closed.get(at).is_some_and(|it| Arc::ptr_eq(&it.file, file)) {
-            *closed_bytes -= closed.remove(at).bytes;
+            let former = closed.remove(at);
+            *closed_bytes -= former.bytes;
+            *all_cold_bytes -= former.cold_bytes;
         }
         let state = file.state.read();
         if state.name.is_some() {
             let (file, end, bytes) = (file.clone(), state.end, state.bytes);
-            closed.insert(at, Closed { file, end, bytes, reach: Slot(0) });
+            let cold_bytes = state.object.as_ref().map_or(0, |it| it.cold_bytes());
+            closed.insert(at, Closed { file, end, bytes, cold_bytes, reach: Slot(0) });
             *closed_bytes += bytes;
+            *all_cold_bytes += cold_bytes;
         }
         // Files seldom overlap, so this ends after one or two.
         let mut reach = closed[..at].last().map_or(Slot(0), |it| it.reach);

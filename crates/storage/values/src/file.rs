@@ -10,6 +10,7 @@ use parking_lot::{Mutex, RwLock};
 use paxos::{Address, Slot};
 use segments::{Disk, Error, File, Result, Search, Unreadable, read_around_bad_sectors};
 
+use crate::cold::{Object, Tier};
 use crate::fences::Fences;
 use crate::format::{self, BLOCK_CELLS, Cell, FileId, TRAILER_BYTES, Trailer};
 use crate::name::{End, Name};
@@ -22,6 +23,7 @@ pub(crate) struct Folder {
     pub recycles: AtomicBool,
     /// Whether a purge could not mark a file's dead values, or a rebuilt table has lost such marks.
     pub has_missed_deaths: AtomicBool,
+    pub tier: Arc<Tier>,
 }
 
 pub(crate) struct ValueFile {
@@ -44,6 +46,8 @@ pub(crate) struct State {
     pub is_cached: bool,
     /// While it is open: how long it was when it was recycled.
     pub recycled_bytes: u64,
+    /// If it lies in the bucket. The disk then has only its stub.
+    pub object: Option<Arc<Object>>,
     table: Table,
     /// A bit for each cell that is released, damaged, or has a newer copy.
     dead: Bits,
@@ -77,6 +81,8 @@ pub(crate) struct Located {
 pub(crate) struct Source {
     pub file: Arc<ValueFile>,
     pub handle: Arc<dyn File>,
+    /// Whether `handle` reads from the bucket.
+    pub is_cold: bool,
 }
 
 impl ValueFile {
@@ -92,6 +98,7 @@ impl ValueFile {
             dead_bytes: 0,
             is_cached: false,
             recycled_bytes: 0,
+            object: None,
             table,
             dead: Bits::default(),
             unreadable: Bits::default(),
@@ -169,7 +176,7 @@ impl ValueFile {
         loop {
             let state = self.state.read();
             let Some(name) = state.name else { return Ok(None) };
-            let Some(handle) = folder.open(name, self.id)? else {
+            let Some(handle) = folder.open(name, self.id, state.object.as_ref())? else {
                 drop(state);
                 // So compaction drops it, and it stops counting against a quota.
                 self.state.write().live_bytes = 0;
@@ -177,7 +184,10 @@ impl ValueFile {
             };
             let named = Address::all_of(self.first..state.end);
             let range = range.start.max(named.start)..range.end.min(named.end);
-            let (source, mut found) = (Arc::new(Source { file: self.clone(), handle }), Vec::new());
+            let (source, mut found) = (
+                Arc::new(Source { file: self.clone(), handle, is_cold: state.object.is_some() }),
+                Vec::new(),
+            );
             let visit = |position, cell: Cell| {
                 let is_unreadable = state.unreadable.contains(position);
                 if wanted(cell.address, is_unreadable) {
@@ -235,18 +245,55 @@ impl ValueFile {
         let Some(old) = state.name else { return Ok(()) };
         let new = (end > self.first).then_some(Name { end: End::At(end), ..old });
         match new {
-            Some(new) => unless_missing(folder.disk.rename(&old.to_string(), &new.to_string()))?,
+            Some(new) => {
+                let [old, new] = [old, new].map(|it| name_on_disk(it, state.object.as_ref()));
+                unless_missing(folder.disk.rename(&old, &new))?;
+            }
             None => {
                 (state.name, _) = (None, folder.handles.lock().pop(&self.id));
+                let object = state.object.take();
                 drop(state);
-                // An old file may have records in the clear, which must not live on in a recycled one.
-                let is_spare = !old.is_old && folder.recycles.load(Ordering::Relaxed);
-                let delete = if is_spare { Disk::retire } else { Disk::remove };
-                return Ok(unless_missing(delete(&*folder.disk, &old.to_string()))?);
+                return Ok(folder.delete(old, object.as_ref())?);
             }
         }
         (state.name, state.end) = (new, end);
         Ok(())
+    }
+
+    /// From now on it is read from `object`, or else from the disk. Deletes the stub or the file that
+    /// it was read from. The caller holds the lock for restructuring.
+    pub fn switch_to(
+        &self,
+        object: Option<(Arc<Object>, Trailer)>,
+        folder: &Folder,
+    ) -> io::Result<()> {
+        let mut state = self.state.write();
+        let name = state.name.expect("it has not been deleted");
+        let (object, trailer) = object.unzip();
+        state.use_table(trailer);
+        state.bytes = object.as_ref().map_or(state.bytes, |it| it.stub.length);
+        let former = std::mem::replace(&mut state.object, object);
+        (state.is_cached, _) = (false, folder.handles.lock().pop(&self.id));
+        drop(state);
+        folder.delete(name, former.as_ref())
+    }
+
+    /// Where the frames end, and all cells, dead ones too. None if the table must be loaded first.
+    pub fn whole_table(
+        &self,
+        folder: &Folder,
+        handle: &dyn File,
+    ) -> Result<Option<(u32, Vec<Cell>)>> {
+        Ok(match &self.state.read().table {
+            Table::Unread => None,
+            Table::InMemory(cells) => {
+                Some((cells.last().map_or(0, |last| last.frame().end as u32), cells.clone()))
+            }
+            Table::OnDisk(..) => {
+                let table = self.read_table(&*folder.disk, handle, handle.length()?)?;
+                table.map(|(trailer, cells)| (trailer.place_of(0..0).start as u32, cells))
+            }
+        })
     }
 
     fn read_table(
@@ -281,14 +328,18 @@ impl State {
 
     /// Lets go of the cells in memory, if the file has them in a table.
     pub fn use_table(&mut self, trailer: Option<Trailer>) {
-        if let (Some(trailer), Table::InMemory(cells)) = (trailer, &self.table) {
+        if let (Some(trailer), Table::InMemory(cells)) = (trailer, &self.table)
+            && cells.len() == trailer.cells
+        {
             self.table = Table::OnDisk(trailer, Fences::of(cells));
         }
     }
 
     /// Whether it may have a value that is needed and cannot be read. No compaction may take it then.
     pub fn is_pinned(&self) -> bool {
-        self.live_bytes > 0 && (self.unneeded_below.is_some() || !self.unreadable.is_empty())
+        let is_away = self.object.as_ref().is_some_and(|it| it.is_away());
+        self.live_bytes > 0
+            && (is_away || self.unneeded_below.is_some() || !self.unreadable.is_empty())
     }
 
     /// Visits the cells in `range` that are not dead, with their positions. Returns false, and
@@ -394,12 +445,18 @@ impl Located {
 
 impl Folder {
     /// None if someone else has deleted it, which is damage for a release to find.
-    pub fn open(&self, name: Name, id: FileId) -> Result<Option<Arc<dyn File>>> {
+    pub fn open(
+        &self,
+        name: Name,
+        id: FileId,
+        object: Option<&Arc<Object>>,
+    ) -> Result<Option<Arc<dyn File>>> {
         if let Some(handle) = self.handles.lock().get(&id) {
             return Ok(Some(handle.clone()));
         }
-        match self.disk.open(&name.to_string()) {
+        match self.disk.open(&name_on_disk(name, object)) {
             Ok(handle) => {
+                let handle = object.map_or(handle.clone(), |it| it.with_stub(handle));
                 let (files_max, mut handles) = (self.disk.cached_files_max(), self.handles.lock());
                 handles.put(id, handle.clone());
                 while handles.len() > files_max {
@@ -410,6 +467,17 @@ impl Folder {
             Err(error) => Ok(unless_missing(Err(error)).map(|()| None)?),
         }
     }
+
+    fn delete(&self, name: Name, object: Option<&Arc<Object>>) -> io::Result<()> {
+        // An old file may have records in the clear, which must not live on in a recycled one.
+        let is_spare = !name.is_old && object.is_none() && self.recycles.load(Ordering::Relaxed);
+        let delete = if is_spare { Disk::retire } else { Disk::remove };
+        unless_missing(delete(&*self.disk, &name_on_disk(name, object)))
+    }
+}
+
+pub(crate) fn name_on_disk(name: Name, object: Option<&Arc<Object>>) -> String {
+    object.map_or_else(|| name.to_string(), |it| it.stub.name_for(name))
 }
 
 /// For a caller that drops nothing on the word of the answer: a table that cannot be read lists no copy.

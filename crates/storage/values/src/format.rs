@@ -60,8 +60,12 @@ impl FileId {
         self.salt.verify(&[self.owner, self.serial, offset], bytes)
     }
 
+    fn mac(self, offset: u64, bytes: &[u8]) -> [u8; MAC_BYTES] {
+        self.salt.mac(&[self.owner, self.serial, offset], bytes)
+    }
+
     fn put_checked(self, bytes: &[u8], to: &mut FileWriter) -> io::Result<()> {
-        let mac = self.salt.mac(&[self.owner, self.serial, to.offset().into()], bytes);
+        let mac = self.mac(to.offset().into(), bytes);
         to.put(bytes)?;
         to.put(&mac)
     }
@@ -200,31 +204,43 @@ pub fn put_table(
     disk: &dyn Disk,
     to: &mut FileWriter,
 ) -> io::Result<Option<Trailer>> {
-    let trailer = Trailer { offset: to.offset(), cells: cells.len() };
-    let needed = u64::from(trailer.offset) + table_bytes(cells.len()) + TRAILER_BYTES as u64;
+    let needed = u64::from(to.offset()) + table_bytes(cells.len()) + TRAILER_BYTES as u64;
     let length = to.file().length()?;
-    let is_padded = length <= needed + needed / PADDING_MAX_DIVISOR;
-    let end =
-        needed.max(if is_padded { length } else { 0 }).next_multiple_of(disk.block_bytes() as u64);
+    let least = if length <= needed + needed / PADDING_MAX_DIVISOR { length } else { 0 };
+    let (trailer, table) = encode_table(cells, id, to.offset(), least, disk.block_bytes());
+    let end = u64::from(to.offset()) + table.len() as u64;
     if length > end {
         to.file().shorten(end)?;
     }
-    let mut write = || {
-        for block in cells.chunks(BLOCK_CELLS) {
-            id.put_checked(&encode_block(block), to)?;
-        }
-        to.put(&vec![0; (end - needed) as usize])?;
-        let fields = [trailer.offset, trailer.cells as u32].map(u32::to_le_bytes);
-        id.put_checked(fields.as_flattened(), to)?;
-        to.sync()
-    };
-    match write() {
+    match to.put(&table).and_then(|()| to.sync()) {
         Ok(()) => Ok(Some(trailer)),
         Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
             Ok(None)
         }
         Err(error) => Err(error),
     }
+}
+
+/// All that follows the frames, from `offset`, in a file of whole blocks and at least `least_bytes`.
+pub fn encode_table(
+    cells: &[Cell],
+    id: FileId,
+    offset: u32,
+    least_bytes: u64,
+    block_bytes: usize,
+) -> (Trailer, Vec<u8>) {
+    let needed = u64::from(offset) + table_bytes(cells.len()) + TRAILER_BYTES as u64;
+    let length = needed.max(least_bytes).next_multiple_of(block_bytes as u64) - u64::from(offset);
+    let put_checked = |bytes: &[u8], to: &mut Vec<u8>| {
+        let mac = id.mac(u64::from(offset) + to.len() as u64, bytes);
+        to.extend_from_slice(bytes);
+        to.extend_from_slice(&mac);
+    };
+    let mut table = Vec::with_capacity(length as usize);
+    cells.chunks(BLOCK_CELLS).for_each(|block| put_checked(&encode_block(block), &mut table));
+    table.resize(length as usize - TRAILER_BYTES, 0);
+    put_checked([offset, cells.len() as u32].map(u32::to_le_bytes).as_flattened(), &mut table);
+    (Trailer { offset, cells: cells.len() }, table)
 }
 
 /// The cells of the blocks that were read from `place`. None if any is damaged.

@@ -17,6 +17,8 @@
 //! Which values are dead is never stored. The owner says it again and again, with
 //! [`Compactor::release`], and learns from the answer which live ones are missing.
 //!
+//! Closed files may be moved to [`cold`] storage.
+//!
 //! # Recovery
 //!
 //! | What happened | How it shows | What is done |
@@ -37,6 +39,7 @@ mod appender;
 mod carve;
 mod catalog;
 mod choice;
+pub mod cold;
 mod compactor;
 mod conversion;
 mod copier;

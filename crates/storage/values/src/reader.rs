@@ -9,6 +9,7 @@ use paxos::Address;
 use segments::{File, Result, Unreadable};
 
 use crate::Values;
+use crate::cold;
 use crate::file::{Located, ValueFile, or_no_copies};
 
 /// Reading this much more takes about as long as asking a solid-state disk again.
@@ -16,6 +17,9 @@ const SKIPPED_BYTES_MAX: u64 = 16 << 10;
 
 /// For one thread that must get through much on a busy disk, where every read waits its turn.
 const BULK_SKIPPED_BYTES_MAX: u64 = 512 << 10;
+
+/// The same for a bucket.
+const COLD_SKIPPED_BYTES_MAX: u64 = 1 << 20;
 
 /// One reader asks the disk for about this much at once, so that others' reads get in between.
 const VALUES_AT_ONCE: usize = 64;
@@ -40,7 +44,7 @@ pub struct Page {
 impl Values {
     pub fn get(&self, address: Address) -> Result<Option<Bytes>> {
         let copies = self.locate(address..address.next())?;
-        Ok(self.read_copies(&copies, 0).pop().map(|(_, payload)| payload))
+        Ok(self.read_copies(&copies, 0)?.pop().map(|(_, payload)| payload))
     }
 
     /// Those of the ascending `addresses` that are here. They may lie anywhere: neighbours take one
@@ -60,7 +64,7 @@ impl Values {
                     let place = place_of(run);
                     run[0].source.handle.announce(place.start, (place.end - place.start) as usize);
                 }
-                values.extend(self.read_copies(now, SKIPPED_BYTES_MAX));
+                values.extend(self.read_copies(now, SKIPPED_BYTES_MAX)?);
             }
         }
         values.dedup_by_key(|(address, _)| *address);
@@ -101,13 +105,13 @@ impl Values {
                 }
             }
         }
-        Ok(Page { values: self.read_copies(&chosen, SKIPPED_BYTES_MAX), end })
+        Ok(Page { values: self.read_copies(&chosen, SKIPPED_BYTES_MAX)?, end })
     }
 
     /// Like [`Values::read`], for a list of ascending addresses.
     pub fn read_listed(&self, addresses: &[Address], bytes_max: usize) -> Result<Page> {
         let (chosen, end) = self.locate_listed(addresses, bytes_max as u64)?;
-        Ok(Page { values: self.read_copies(&chosen, SKIPPED_BYTES_MAX), end })
+        Ok(Page { values: self.read_copies(&chosen, SKIPPED_BYTES_MAX)?, end })
     }
 
     /// Those of the ascending `addresses` that need a new copy: none is known, or the newest could
@@ -196,13 +200,15 @@ impl Values {
         Ok(())
     }
 
-    /// From the device, and without pushing out of the cache what clients read.
+    /// From the device, and without pushing out of the cache what clients read. It leaves out what lies
+    /// in a bucket that is away.
     pub(crate) fn read_once(&self, copies: &[Located]) -> Vec<(Address, Bytes)> {
         self.read_copies_by(
             |file, at, length| file.read_from_device(at, length),
             copies,
             BULK_SKIPPED_BYTES_MAX,
         )
+        .0
     }
 
     fn locate_listed(
@@ -230,18 +236,28 @@ impl Values {
         Ok((chosen, addresses.last().map_or(Address::default(), |last| last.next())))
     }
 
-    fn read_copies(&self, copies: &[Located], skipped_bytes_max: u64) -> Vec<(Address, Bytes)> {
-        self.read_copies_by(|file, at, length| file.read_at(at, length), copies, skipped_bytes_max)
+    /// Fails if a value may lie only in a bucket that is away: an answer without it would deny it.
+    fn read_copies(
+        &self,
+        copies: &[Located],
+        skipped_bytes_max: u64,
+    ) -> Result<Vec<(Address, Bytes)>> {
+        let read: Read = |file, at, length| file.read_at(at, length);
+        let (values, away) = self.read_copies_by(read, copies, skipped_bytes_max);
+        let is_found = |it: &Address| values.binary_search_by_key(it, |(found, _)| *found).is_ok();
+        if away.iter().all(is_found) { Ok(values) } else { Err(cold::away().into()) }
     }
 
-    /// The first intact copy of each address. The others that are not intact are marked.
+    /// The first intact copy of each address. The others that are not intact are marked. Also returns
+    /// the addresses of the copies whose bucket is away.
     fn read_copies_by(
         &self,
         read: Read,
         copies: &[Located],
         skipped_bytes_max: u64,
-    ) -> Vec<(Address, Bytes)> {
+    ) -> (Vec<(Address, Bytes)>, Vec<Address>) {
         let mut values = Vec::<(Address, Bytes)>::with_capacity(copies.len());
+        let mut away = Vec::new();
         for run in runs(copies, skipped_bytes_max) {
             let (place, source) = (place_of(run), &run[0].source);
             let read = |place: Range<u64>| {
@@ -256,10 +272,24 @@ impl Values {
                 };
                 let at = cell.frame().start - place.start;
                 let payload = match together.as_ref().ok().and_then(|it| payload_at(at, it)) {
+                    // An object fails as a whole.
+                    None if source.is_cold
+                        && let Err(error) = &together =>
+                    {
+                        Err(if cold::is_for_bucket(error) {
+                            cold::away()
+                        } else {
+                            Unreadable(error.0.kind().into())
+                        })
+                    }
                     // One bad sector fails the whole read.
                     None => read(cell.frame()).map(|frame| payload_at(0, &frame)),
                     intact => Ok(intact),
                 };
+                if payload.as_ref().is_err_and(cold::is_for_bucket) {
+                    away.push(cell.address);
+                    continue;
+                }
                 copy.mark_unreadable(payload.is_err());
                 let is_found = values.last().is_some_and(|(last, _)| *last == cell.address);
                 match payload {
@@ -273,7 +303,7 @@ impl Values {
                 }
             }
         }
-        values
+        (values, away)
     }
 
     fn report(&self, copy: &Located) {
@@ -298,6 +328,8 @@ fn count_within(copies: &[Located], bytes_max: u64) -> usize {
 pub(crate) fn runs(copies: &[Located], skipped_bytes_max: u64) -> impl Iterator<Item = &[Located]> {
     copies.chunk_by(move |a, b| {
         let skipped = b.cell.frame().start.checked_sub(a.cell.frame().end);
+        let skipped_bytes_max =
+            if a.source.is_cold { COLD_SKIPPED_BYTES_MAX } else { skipped_bytes_max };
         Arc::ptr_eq(&a.source, &b.source) && skipped.is_some_and(|it| it <= skipped_bytes_max)
     })
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -13,22 +14,35 @@ import (
 	"blindlog/verify/cluster"
 )
 
-// beforeAndAfterTheUpgrade serves a fixture of 695f1ae6 under its own protocol, and under today's.
+// beforeAndAfterTheUpgrade serves each release's fixture of that name under the older protocol, and under the newer.
 func beforeAndAfterTheUpgrade(t *testing.T, fixture string, test func(*trial, *clientv3.Client)) {
+	eachFixtureNamed(t, fixture, func(t *testing.T, archive string) {
+		t.Parallel()
+		for _, when := range []string{"before", "after"} {
+			t.Run(when, func(t *testing.T) {
+				c := unpack(t, archive)
+				c.serve(Nodes...)
+				if when == "after" {
+					c.upgrade()
+				}
+				client, err := c.Client("client", Keepers...)
+				c.must(err)
+				defer client.Close()
+				test(c, client)
+				c.checkNothingWasDiscarded(Nodes...)
+			})
+		}
+	})
+}
+
+func eachFixtureNamed(t *testing.T, fixture string, test func(t *testing.T, archive string)) {
 	t.Parallel()
-	for _, when := range []string{"before", "after"} {
-		t.Run(when, func(t *testing.T) {
-			c := unpack(t, "testdata/695f1ae6/"+fixture+".tar.xz")
-			c.serve(Nodes...)
-			if when == "after" {
-				c.upgrade()
-			}
-			client, err := c.Client("client", Keepers...)
-			c.must(err)
-			defer client.Close()
-			test(c, client)
-			c.checkNothingWasDiscarded(Nodes...)
-		})
+	archives, _ := filepath.Glob("testdata/*/" + fixture + ".tar.xz")
+	if len(archives) == 0 {
+		t.Fatal("no fixture is called", fixture)
+	}
+	for _, archive := range archives {
+		t.Run(filepath.Base(filepath.Dir(archive)), func(t *testing.T) { test(t, archive) })
 	}
 }
 
@@ -101,21 +115,25 @@ func TestAnOldBackupVerifiesIsContinuedAndRestoresAPrefix(t *testing.T) {
 	})
 }
 
-func TestAnOldBackupRestoresACluster(t *testing.T) {
-	old := unpack(t, "testdata/695f1ae6/features.tar.xz")
+func TestAnOldBackupRestoresACluster(t *testing.T) { eachFixtureNamed(t, "features", restoreACluster) }
+
+func restoreACluster(t *testing.T, archive string) {
+	old := unpack(t, archive)
 	site, err := host.NewSite(cluster.Binary(), old.Now())
 	old.must(err)
 	c := adopt(t, site, nil)
 	c.must(c.Init("", false))
 	c.must(c.HandOut(Nodes...))
 	c.serve(Nodes...)
-	// Its entries have no erasures, so it cannot do without their list.
 	restore, list := append([]string{"restore"}, old.Backup("--from")...), old.Backup("--from")[1]+"/erasures"
-	c.must(os.Rename(list, list+".away"))
-	if err := c.Administer(restore...); err == nil || !strings.Contains(err.Error(), "erasures is missing") {
-		t.Fatalf("a restore without the list of erasures: %v", err)
+	// The entries of 0.2.0 have no erasures, so its backup cannot do without their list.
+	if strings.Contains(archive, "695f1ae6") {
+		c.must(os.Rename(list, list+".away"))
+		if err := c.Administer(restore...); err == nil || !strings.Contains(err.Error(), "erasures is missing") {
+			t.Fatalf("a restore without the list of erasures: %v", err)
+		}
+		c.must(os.Rename(list+".away", list))
 	}
-	c.must(os.Rename(list+".away", list))
 	c.must(c.Administer(restore...))
 	client, err := c.Client("client", Keepers...)
 	c.must(err)

@@ -10,13 +10,13 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-// BK21. Before `upgrade` no notes are counted, as in the two seconds between a follower's.
+// BK21
 func TestABackupKeepsNoValueOfALostHistoryThatIsCompactedAway(t *testing.T) { backUpTwoHistories(t, 7) }
 
 // BK21
 func TestAnOldClusterIsNotTrustedJustAtItsCompactedRevision(t *testing.T) { backUpTwoHistories(t, 0) }
 
-// Open bug BK21. The test above is its control.
+// BK21
 func TestAnOldClusterIsNotTrustedJustAtACompactedDelete(t *testing.T) {
 	backUpTwoHistories(t, 0, clientv3.OpDelete("ward/1/spare"))
 }

@@ -9,19 +9,10 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-// What is open of TB2.
-func TestEveryKeeperKnowsTheProxyBeforeTheUpgrade(t *testing.T) { callAsTheProxy(t, false) }
-
-// The control of that test.
-func TestEveryKeeperKnowsTheProxyAfterTheUpgrade(t *testing.T) { callAsTheProxy(t, true) }
-
-// The probe of `etcd grpc-proxy` goes to one keeper, and its clients' calls go to each in turn.
-func callAsTheProxy(t *testing.T, isUpgraded bool) {
+// TB2. The probe of `etcd grpc-proxy` goes to one keeper, and its clients' calls go to each in turn.
+func TestEveryKeeperKnowsTheProxy(t *testing.T) {
 	c := unpack(t, "testdata/695f1ae6/features.tar.xz")
 	c.serve(Nodes...)
-	if isUpgraded {
-		c.upgrade()
-	}
 	for number, keeper := range Keepers[:2] {
 		client, err := c.Client("client", keeper)
 		c.must(err)

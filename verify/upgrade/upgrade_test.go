@@ -18,8 +18,8 @@ import (
 	"blindlog/verify/cluster"
 )
 
-// The commits whose fixtures are in testdata/. They wrote data formats v8 and v9.
-var releases = []string{"a8e91248", "695f1ae6"}
+// The commits whose fixtures are in testdata/. They wrote data formats v8, v9 and v10.
+var releases = []string{"a8e91248", "695f1ae6", "0d697c23"}
 
 var host *Host
 

@@ -58,9 +58,10 @@ impl History {
         let is_clean = |it: &mut Placement| it.left_in.is_some_and(|it| it <= clean_since);
         let mut clean = Vec::from_iter(self.placements.extract_if(.., is_clean));
         clean.sort_by_key(|it| it.left_in);
-        let kept = STILL_TOLD_MAX;
-        let still_told =
-            clean.into_iter().tail(kept).map(|it| Placement { left_in: NO_LONGER_COUNTS, ..it });
+        let still_told = clean
+            .into_iter()
+            .tail(STILL_TOLD_MAX)
+            .map(|it| Placement { left_in: NO_LONGER_COUNTS, ..it });
 
         // Whoever runs a zone now has the disks that were there before.
         // A zone that is gone while one of its acceptors stays has only been renamed.

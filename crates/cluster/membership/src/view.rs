@@ -144,10 +144,10 @@ impl View {
     }
 
     /// The version in force, as far as this node knows. Anything that a version adds must ask here.
-    /// The file counts only if the directory is empty, or is older than all that this release speaks.
+    /// The file counts only if the directory is empty. A cluster that an older release left with an
+    /// earlier version goes on with the oldest that this release speaks.
     pub fn protocol(&self) -> u32 {
-        let committed = self.committed().map(|it| it.protocol);
-        committed.filter(|it| it >= config::PROTOCOLS.start()).unwrap_or(self.file.protocol)
+        self.committed_or_file().protocol.max(*config::PROTOCOLS.start())
     }
 
     /// The file counts too, so that a node can be shut out by hand when there is no quorum.

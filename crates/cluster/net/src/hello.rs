@@ -91,7 +91,7 @@ pub async fn greet(
     purpose: Purpose,
 ) -> Result<Value> {
     // A command's file may be of any age.
-    let version = view.protocol().clamp(*PROTOCOLS.start(), *PROTOCOLS.end());
+    let version = view.protocol().min(*PROTOCOLS.end());
     let (cluster, speaks_next) = (view.file(), version < *PROTOCOLS.end());
     let shards = if matches!(purpose, Purpose::Status) { cluster.shards().len() } else { 0 };
     let purpose = serde_json::json!(purpose);

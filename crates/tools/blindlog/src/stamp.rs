@@ -1,7 +1,7 @@
 //! Each data folder has a stamp: an empty file whose name says how all else in it is to be read.
 //!
 //! ```text
-//! v10.acceptor.ssms.3-of-7.quorums-5-5.shards-1.public-key-3d40...7ebc.stamp
+//! v11.acceptor.ssms.3-of-7.quorums-5-5.shards-1.public-key-3d40...7ebc.stamp
 //! ```
 //!
 //! A node takes bytes that it cannot decode for damage, and replaces them. So it must learn that a

@@ -19,8 +19,8 @@ use crate::fixture::Fixture;
 /// In every node's certificate of release 0.1.0. To [`connect`], it means any node at all.
 pub const ANY_NODE: &str = "node.blindlog.invalid";
 pub const STATUS: &str =
-    r#"{"version":13,"cluster":7,"charter":"ssms.3-of-7.quorums-5-5.shards-1","purpose":"status"}"#;
-pub const LINK: &str = r#"{"version":13,"cluster":7,"charter":"ssms.3-of-7.quorums-5-5.shards-1","purpose":{"link":{"link":5,"index":0,"count":1,"topic":{"shard":0}}}}"#;
+    r#"{"version":14,"cluster":7,"charter":"ssms.3-of-7.quorums-5-5.shards-1","purpose":"status"}"#;
+pub const LINK: &str = r#"{"version":14,"cluster":7,"charter":"ssms.3-of-7.quorums-5-5.shards-1","purpose":{"link":{"link":5,"index":0,"count":1,"topic":{"shard":0}}}}"#;
 
 pub type Stream = tokio_rustls::TlsStream<TcpStream>;
 

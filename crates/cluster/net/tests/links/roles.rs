@@ -87,7 +87,7 @@ async fn a_mismatch_is_explained() {
     let fixture = Fixture::new();
     let _echo = fixture.echo("acceptor-1").await;
     for (field, other, expected) in [
-        (r#""version":13"#, r#""version":99"#, "protocol version is 99, but the listener's is 13"),
+        (r#""version":14"#, r#""version":99"#, "protocol version is 99, but the listener's is 14"),
         ("shards-1", "shards-2", "the caller's charter is ssms"),
         (r#""cluster":7"#, r#""cluster":8"#, "cluster id is 0000000000000008"),
     ] {

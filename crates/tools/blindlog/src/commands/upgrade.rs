@@ -59,17 +59,11 @@ pub async fn run(args: Args) -> Result<()> {
 
 /// For a node that is about to open its folder.
 pub fn check_spoken(protocol: u32) -> Result<()> {
-    let (oldest, newest) = PROTOCOLS.into_inner();
+    let newest = *PROTOCOLS.end();
     ensure!(
         protocol <= newest,
         "the cluster has gone on to protocol {protocol}, and this release speaks none after {newest}. \
          Nothing was changed; run the release that the other nodes do"
-    );
-    ensure!(
-        protocol >= oldest,
-        "this node last knew of protocol {protocol}, and this release speaks none before {oldest}. \
-         Nothing was changed. First finish the upgrade to the release before this one, and give this \
-         node the present cluster.toml"
     );
     Ok(())
 }

@@ -22,7 +22,7 @@ fn a_folder_of_a_later_format_is_refused_and_not_taken_for_damaged() {
             // As unreadable as a later format may be.
             fs::write(&path, bytes.iter().map(|byte| !byte).collect::<Vec<u8>>()).unwrap();
             let name = path.file_name().unwrap().to_str().unwrap();
-            if let Some(rest) = name.strip_prefix("v10.").filter(|_| name.ends_with(".stamp")) {
+            if let Some(rest) = name.strip_prefix("v11.").filter(|_| name.ends_with(".stamp")) {
                 fs::rename(&path, folder.join(format!("v99.{rest}"))).unwrap();
             }
         }
@@ -41,7 +41,7 @@ fn a_folder_of_a_later_format_is_refused_and_not_taken_for_damaged() {
 #[test]
 fn a_folder_keeps_its_format_until_the_upgrade() {
     let site = Site::new();
-    site.configure(|text| text.replace("protocol = 13", "protocol = 12"));
+    site.configure(|text| text.replace("protocol = 14", "protocol = 13"));
     let all_have = |format: &str| {
         ["keeper-a1", "keeper-b1", "acceptor-3"].into_iter().all(|node| {
             let mut files = fs::read_dir(site.path(&format!("data/{node}"))).unwrap().flatten();
@@ -51,9 +51,9 @@ fn a_folder_keeps_its_format_until_the_upgrade() {
     site.dev("").stop(Signal::TERM);
     let _dev = site.dev("");
     site.etcdctl("put patient/7 penicillin").unwrap();
-    assert!(all_have("v9."));
+    assert!(all_have("v10."));
     site.run("upgrade").unwrap();
-    eventually("the new format", || all_have("v10."));
+    eventually("the new format", || all_have("v11."));
 }
 
 /// Data format v4 had no salts, so all its frames would look damaged.
@@ -76,7 +76,7 @@ fn a_folder_of_an_earlier_format_is_refused_even_if_it_has_lost_its_stamp() {
         let old = log.with_file_name(format!("0000000000000000-open.0.{extension}"));
         fs::write(old, "without a salt").unwrap();
         let stamp = paths.iter().find(|it| it.extension().is_some_and(|it| it == "stamp")).unwrap();
-        let old_stamp = stamp.to_str().unwrap().replace("/v10.", "/v4.");
+        let old_stamp = stamp.to_str().unwrap().replace("/v11.", "/v4.");
         let assert_left_alone = |reason| {
             let before = contents(&folder);
             assert_refused(site.run(&format!("serve --node {node}")), reason);

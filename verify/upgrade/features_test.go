@@ -154,22 +154,16 @@ func restoreACluster(t *testing.T, archive string) {
 	c.checkLease(client)
 }
 
-func TestAClusterThatCannotInheritErasuresIsNotFilled(t *testing.T) {
+func TestAClusterWithAnOldFileInheritsErasures(t *testing.T) {
 	old := unpack(t, "testdata/695f1ae6/features.tar.xz")
-	// The same nodes begin again, empty and under the protocol of 0.2.0.
+	// The same nodes begin again, empty and with the cluster.toml of 0.2.0.
 	old.must(old.Wipe(Nodes...))
 	old.must(Shell(`rm -rf "$1"/admin/begun "$1"/machines/*/begun`, old.Dir))
 	old.serve(Nodes...)
-	restore := append([]string{"restore"}, old.Backup("--from")...)
-	if err := old.Administer(restore...); err == nil || !strings.Contains(err.Error(), "nothing was changed") {
-		t.Fatalf("a restore before the upgrade: %v", err)
+	old.must(old.Administer(append([]string{"restore"}, old.Backup("--from")...)...))
+	if list, _ := old.Site.Run("erase", "--status", "--config", old.Config()); !strings.Contains(list, ErasedPrefix) {
+		t.Errorf("the erasure is not listed:\n%s", list)
 	}
-	if found := old.values(); len(found) > 0 {
-		t.Fatalf("it has loaded %v", found)
-	}
-	old.must(old.Administer("fetch"))
-	old.upgrade()
-	old.must(old.Administer(restore...))
 }
 
 func TestAnOldErasureStillHolds(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 
 // TY1. The grants reach that keeper before any other node can tell it of the upgrade.
 func TestAKeeperThatMissedTheUpgradeKeepsTheIDsOfGrants(t *testing.T) {
-	c := unpack(t, "testdata/695f1ae6/features.tar.xz")
+	c := unpack(t, "testdata/0d697c23/features.tar.xz")
 	late, others := Keepers[1], Except(Nodes, Keepers[1])
 	c.serve(Nodes...)
 	c.End(syscall.SIGTERM, late)

@@ -9,8 +9,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-// TL3. Release 0.2.0 would take the dates that follow a setback for times.
-func TestNoSetbackIsStoredBeforeTheUpgrade(t *testing.T) {
+// TL3
+func TestAnOldBackupGoesOnAfterASetback(t *testing.T) {
 	c := unpack(t, "testdata/695f1ae6/features.tar.xz")
 	c.clockShift += time.Hour
 	c.serve(Nodes...)
@@ -24,7 +24,7 @@ func TestNoSetbackIsStoredBeforeTheUpgrade(t *testing.T) {
 	c.do(client, clientv3.OpPut("ward/1/dose", ""))
 	at := c.Now().Add(time.Minute).Format(time.RFC3339)
 	said, err := c.Site.Run(append([]string{"backup", "--config", c.Config()}, c.Backup("--to")...)...)
-	if c.must(err); strings.Contains(said, "The clocks have gone back") {
+	if c.must(err); !strings.Contains(said, "The clocks have gone back") {
 		t.Error(said)
 	}
 	err = c.Administer(append([]string{"restore", "--yes", "--prefix=ward/", "--at", at}, c.Backup("--from")...)...)

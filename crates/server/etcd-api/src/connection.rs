@@ -321,7 +321,7 @@ impl Connection {
             (request.is_read_only(), (caller.proof.cert.bearer.name(), quota.client));
         let ids = match is_read {
             true => Ok(Vec::new()),
-            false => metadata.request_ids(client, &request, &message, || api.is_upgraded()),
+            false => metadata.request_ids(client, &request, &message),
         };
         let ids = audit::unless_failed(ids.map_err(errors::rejected), &mut entry)?;
         // Kept as it came: decoded, a nested transaction is thirty times the size.

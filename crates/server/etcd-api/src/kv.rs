@@ -26,11 +26,6 @@ use crate::{Api, errors, token};
 const SURVEYS_MAX: usize = 256;
 
 impl Api {
-    /// See [`config::is_upgraded`].
-    pub fn is_upgraded(&self) -> bool {
-        true
-    }
-
     pub async fn kv(
         &self,
         request: Request,

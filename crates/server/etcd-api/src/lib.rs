@@ -96,7 +96,6 @@ struct Api {
     proxies: watch::Proxies,
     clocks: Arc<Clocks>,
     start: keeper_server::age::Start,
-    upgrade: leases::Upgrade,
     flushes: audit::Flushes,
     closing: closing::Closing,
     /// Whether the room for connections is running short.
@@ -126,7 +125,6 @@ pub async fn serve(
         start: keeper_server::age::Start::now(),
         branches: Branches::default(),
         proxies: watch::Proxies::default(),
-        upgrade: leases::Upgrade::default(),
         gate,
         sentry: sentry.clone(),
         readers: Readers::default(),

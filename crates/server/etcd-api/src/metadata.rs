@@ -101,20 +101,19 @@ impl Metadata {
     /// The forms of a write's id, if it has one. Each is tried if the one before is said to be
     /// another request's.
     ///
-    /// A request is known by its fixed encoding, since libraries order fields differently. Until the
-    /// cluster is upgraded, it is stored under the `message` that came, which is all that 0.2.0 knows.
+    /// A request is known by its fixed encoding, since libraries order fields differently. Release
+    /// 0.2.0 stored it under the `message` that came.
     pub fn request_ids(
         &self,
         client: (&str, ClientId),
         request: &Request,
         message: &[u8],
-        is_upgraded: impl Fn() -> bool,
     ) -> Result<Vec<RequestId>, Rejection> {
         let Some(id) = self.id.as_ref().map_err(|&rejection| rejection)? else {
             return Ok(Vec::new());
         };
         let fixed = &request.message()[..];
-        let mut forms = if is_upgraded() { vec![fixed, message] } else { vec![message, fixed] };
+        let mut forms = vec![fixed, message];
         forms.dedup();
         forms.iter().map(|it| RequestId::new(client, id.as_bytes(), request, it)).collect()
     }

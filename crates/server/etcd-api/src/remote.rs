@@ -154,9 +154,9 @@ impl Api {
         async move { host.ask_all(shard, question).await }
     }
 
-    /// Tells the keepers of every shard, unless one of 0.2.0 may be among them.
+    /// Tells the keepers of every shard.
     pub fn tell_all<Q: Fn() -> Question>(&self, news: Q) -> impl Future<Output = ()> + use<Q> {
-        let shards = if self.is_upgraded() { self.cluster.shards() } else { &[] };
+        let shards = self.cluster.shards();
         let told = shards.iter().map(|it| self.ask_all(it.id, ClientId::default(), news()));
         timeout(TELLING_INTERVAL, join_all(told)).map(drop)
     }

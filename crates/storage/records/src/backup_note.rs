@@ -20,11 +20,7 @@ pub fn note_backup(note: &BackupNote, to: &mut Vec<u8>) {
 }
 
 /// A full disk must not stop a backup, so the note is then only read.
-pub(crate) fn execute(
-    command: Bytes,
-    tx: &mut Transaction,
-    is_upgraded: bool,
-) -> Result<Bytes, Failure> {
+pub(crate) fn execute(command: Bytes, tx: &mut Transaction) -> Result<Bytes, Failure> {
     let news = BackupNote::decode(command.slice(1..)).or(Err(Rejection::Malformed))?;
     let mut note = decode(tx.get(&[BACKUP])?)?;
     let log_id = if note.log_id == 0 { news.log_id } else { note.log_id };
@@ -36,7 +32,7 @@ pub(crate) fn execute(
     let (key, own) = own_row(tx, log_id, news.backup_id)?;
     let count = own.map_or(0, |it| it.count) + 1;
     // A count that has gone back stays there, so that no number of tries can make it up.
-    if is_upgraded && (1..=count).contains(&news.count) && !tx.is_held() {
+    if (1..=count).contains(&news.count) && !tx.is_held() {
         note = BackupNote { count, ..own.filter(|_| news.through_ms == 0).unwrap_or(note) };
         tx.put(&key, &note.encode_to_vec(), Bytes::new());
     } else {

@@ -93,7 +93,6 @@ const READ_TXN_KEYS_MAX: usize = 16 << 20;
 /// The record store's state machine. All that bears on its answers is in the store's rows.
 pub struct Records {
     retention: Box<dyn Fn() -> Retention + Send + Sync>,
-    is_upgraded: Box<dyn Fn() -> bool + Send + Sync>,
     /// The age that it last asked for. Asking takes a tenth of a put's time.
     history_age: Mutex<Duration>,
     pace: Pace,
@@ -116,7 +115,6 @@ impl Records {
         let ids = Ids::new(IdLimits::default());
         Self {
             retention,
-            is_upgraded: Box::new(|| true),
             history_age,
             pace: Pace::default(),
             upcoming: Upcoming::default(),
@@ -126,16 +124,6 @@ impl Records {
             has_branches: true,
             shard_key: None,
         }
-    }
-
-    /// While `is_upgraded` says no, it stores nothing that the release before cannot read.
-    pub fn with_upgrade(self, is_upgraded: impl Fn() -> bool + Send + Sync + 'static) -> Self {
-        Self { is_upgraded: Box::new(is_upgraded), ..self }
-    }
-
-    /// See [`config::is_upgraded`].
-    pub fn is_upgraded(&self) -> bool {
-        (self.is_upgraded)()
     }
 
     /// In a cluster that never [marks a branch](mark_branch), commands need not look for one.
@@ -178,14 +166,7 @@ impl Records {
     fn load(&self, command: Bytes, tx: &mut Transaction) -> Result<Bytes, Failure> {
         let was_loading = Counters::load(tx)?.is_loading;
         let history_age = *self.history_age.lock();
-        let reply = load::execute(
-            command,
-            tx,
-            history_age,
-            &self.lease_clock,
-            &self.trail,
-            self.is_upgraded(),
-        )?;
+        let reply = load::execute(command, tx, history_age, &self.lease_clock, &self.trail)?;
         let has_begun = !was_loading && Counters::load(tx)?.is_loading;
         if let Some(key) = self.shard_key.as_ref().filter(|_| has_begun) {
             shard_key::save(key, tx);
@@ -195,13 +176,7 @@ impl Records {
 
     fn leasing<'a>(&'a self, tx: &'a mut Transaction) -> Leasing<'a> {
         let history_age = *self.history_age.lock();
-        Leasing {
-            tx,
-            clock: &self.lease_clock,
-            pace: &self.pace,
-            history_age,
-            is_upgraded: &*self.is_upgraded,
-        }
+        Leasing { tx, clock: &self.lease_clock, pace: &self.pace, history_age }
     }
 
     /// The deletes that no command is waiting for.
@@ -242,7 +217,7 @@ impl Records {
             return Ok(branch::find(command.slice(1..), tx)?);
         }
         if command.first() == Some(&backup_note::BACKUP) {
-            return backup_note::execute(command, tx, self.is_upgraded());
+            return backup_note::execute(command, tx);
         }
         if command.first() == Some(&salvage::GO_ON) {
             return salvage::execute(&command, tx);
@@ -277,7 +252,6 @@ impl Records {
         let mut writing = Writing::begin(tx, response_bytes, history_age)?;
         request.check_deletion(writing.tx, &writing.counters)?;
         writing.sealed_from = sealed_from;
-        writing.is_upgraded = &*self.is_upgraded;
         writing.put_keys = is_unmarked.as_ref().map(|_| Default::default());
         let mut outcome = Outcome::Ok;
         let reply = match &request {
@@ -366,9 +340,9 @@ impl StateMachine for Records {
 
     fn housekeep(&self, tx: &mut Transaction) -> Result<(), store::Error> {
         self.delete_in_background(tx).map_err(Failure::into_fault)?;
-        self.ids.housekeep(tx, &*self.is_upgraded)?;
+        self.ids.housekeep(tx)?;
         self.trail.housekeep(tx)?;
-        let retention = (self.retention)().at(tx, self.is_upgraded())?;
+        let retention = (self.retention)().at(tx)?;
         *self.history_age.lock() = retention.age;
         let date_seconds = clock::Clock::tick(tx, retention.age)?;
         let piece = self.pace.next_piece(self.history_bytes(tx)?, retention);
@@ -378,9 +352,8 @@ impl StateMachine for Records {
         erasure::housekeep(tx, retention.age)
     }
 
-    /// Release 0.2.0 would ignore the mark, and give other answers.
     fn stand_still(&self, tx: &mut Transaction) -> Result<(), store::Error> {
-        if Counters::load(tx)?.is_deleting && self.is_upgraded() {
+        if Counters::load(tx)?.is_deleting {
             self.delete_large(tx, deletion::mark_stalled).map_err(Failure::into_fault)?;
         }
         Ok(())

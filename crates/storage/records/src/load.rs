@@ -48,7 +48,6 @@ struct Loading<'a> {
     history_age: Duration,
     lease_clock: &'a LeaseClock,
     trail: &'a trail::Ledger,
-    is_upgraded: bool,
 }
 
 pub(crate) fn execute(
@@ -57,7 +56,6 @@ pub(crate) fn execute(
     history_age: Duration,
     lease_clock: &LeaseClock,
     trail: &trail::Ledger,
-    is_upgraded: bool,
 ) -> Result<Bytes, Failure> {
     let request = LoadRequest::decode(command.slice(1..)).or(Err(Rejection::Malformed))?;
     let (counters, stored) = (Counters::load(tx)?, decode(tx.get(&[LOAD])?)?);
@@ -73,8 +71,7 @@ pub(crate) fn execute(
     if state.phase() == Phase::Empty && leases::has_any(tx)? {
         state.set_phase(Phase::InUse);
     }
-    // Release 0.2.0 passes over this step too. The sender sees that in the state.
-    if let Some(step) = request.step.filter(|it| is_upgraded || !matches!(it, Step::Erasures(_))) {
+    if let Some(step) = request.step {
         if tx.is_held() {
             return Err(store::Error::Refused(store::Lack::Cleaning).into());
         }
@@ -82,15 +79,8 @@ pub(crate) fn execute(
         if decode(tx.under_open(&[LOAD])?)?.phase != stored.phase {
             return Err(Rejection::Unfinished.into());
         }
-        let mut loading = Loading {
-            tx,
-            counters,
-            state: state.clone(),
-            history_age,
-            lease_clock,
-            trail,
-            is_upgraded,
-        };
+        let mut loading =
+            Loading { tx, counters, state: state.clone(), history_age, lease_clock, trail };
         loading.take(request.run, step)?;
         if counters.is_loading || loading.counters.is_loading {
             loading.counters.save(loading.tx);
@@ -128,13 +118,7 @@ impl Loading<'_> {
                 if it.leases.len() <= LOAD_ROWS_MAX =>
             {
                 for lease in it.leases {
-                    leases::load(
-                        self.tx,
-                        self.lease_clock,
-                        self.is_upgraded,
-                        lease.id,
-                        Some(lease.ttl),
-                    )?;
+                    leases::load(self.tx, self.lease_clock, lease.id, Some(lease.ttl))?;
                 }
             }
             (Step::Trail(it), Phase::Records | Phase::Changes)
@@ -271,7 +255,7 @@ impl Loading<'_> {
         let facts = Facts { create_revision, version, value_bytes: value.len() as u32, lease };
         let facts = (version > 0).then_some(facts);
         if lease != 0 {
-            leases::load(self.tx, self.lease_clock, self.is_upgraded, lease, None)?;
+            leases::load(self.tx, self.lease_clock, lease, None)?;
         }
         leases::reattach(self.tx, &key, latest.facts, facts)?;
         self.state.records += i64::from(facts.is_some()) - i64::from(latest.facts.is_some());

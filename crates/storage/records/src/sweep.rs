@@ -54,15 +54,15 @@ impl Retention {
     }
 
     /// What it comes to in this store. A delete takes no new room, so history may also fill what the
-    /// records took at their peak. That is stored only if it `may_store`.
-    pub(crate) fn at(self, tx: &mut Transaction, may_store: bool) -> Result<Self, Error> {
+    /// records took at their peak.
+    pub(crate) fn at(self, tx: &mut Transaction) -> Result<Self, Error> {
         let live_bytes = tx.live_bytes();
         if !self.grows || live_bytes + live_bytes / PEAK_DIVISOR <= self.bytes {
             return Ok(self);
         }
         let present_bytes = live_bytes.saturating_sub(Counters::before_batch(tx)?.history_bytes);
         let stored: u64 = tx.get(PEAK)?.map_or(Ok(0), |row| decode(&row))?;
-        if may_store && present_bytes > stored + stored / PEAK_STEP_DIVISOR {
+        if present_bytes > stored + stored / PEAK_STEP_DIVISOR {
             tx.put(PEAK, &encode(&present_bytes), Default::default());
         }
         let peak_bytes = stored.max(present_bytes);

@@ -38,8 +38,6 @@ pub struct Writing<'a> {
     /// The keys that were put, if anyone wants to know.
     pub put_keys: Option<HashSet<Bytes>>,
     pub sealed_from: SealedFrom,
-    /// See [`config::is_upgraded`]. Only puts ask.
-    pub is_upgraded: &'a dyn Fn() -> bool,
 }
 
 impl<'a> Writing<'a> {
@@ -62,7 +60,6 @@ impl<'a> Writing<'a> {
             date_seconds: None,
             put_keys: None,
             sealed_from: SealedFrom::default(),
-            is_upgraded: &|| true,
         })
     }
 
@@ -202,7 +199,7 @@ impl<'a> Writing<'a> {
         }
         erasure::check_put(self.tx, &put.key)?;
         if put.lease != 0 {
-            leases::check(self.tx, put.lease, self.is_upgraded)?;
+            leases::check(self.tx, put.lease)?;
         }
         if put.key.len() > KEY_BYTES_MAX { Err(Rejection::KeyTooLong.into()) } else { Ok(()) }
     }

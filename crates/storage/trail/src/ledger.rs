@@ -101,7 +101,6 @@ pub struct Head {
 
 pub struct Ledger {
     retention: Box<dyn Fn() -> Retention + Send + Sync>,
-    is_upgraded: Box<dyn Fn() -> bool + Send + Sync>,
     leading: Mutex<Option<Leading>>,
 }
 
@@ -141,16 +140,7 @@ impl Default for Ledger {
 
 impl Ledger {
     pub fn following(retention: impl Fn() -> Retention + Send + Sync + 'static) -> Self {
-        Self {
-            retention: Box::new(retention),
-            is_upgraded: Box::new(|| true),
-            leading: Mutex::default(),
-        }
-    }
-
-    /// While `is_upgraded` says no, no page gets an owner.
-    pub fn with_upgrade(self, is_upgraded: impl Fn() -> bool + Send + Sync + 'static) -> Self {
-        Self { is_upgraded: Box::new(is_upgraded), ..self }
+        Self { retention: Box::new(retention), leading: Mutex::default() }
     }
 
     /// `command` comes from [`Page::command`](crate::Page::command). Returns false if it does not.
@@ -174,16 +164,12 @@ impl Ledger {
             return Ok(false);
         };
         let mut extent = Extent::of(tx.get_uncharged(EXTENT)?)?;
-        // An earlier leader may have heard of the upgrade sooner than this one.
-        if (self.is_upgraded)() || extent.chains.begun_at.is_some() {
-            extent.chains.begun_at.get_or_insert(extent.end);
-            if load != 0 {
-                self.count_load(&mut extent, load);
-            }
+        extent.chains.begun_at.get_or_insert(extent.end);
+        if load != 0 {
+            self.count_load(&mut extent, load);
         }
-        let owner = extent.chains.begun_at.map(|_| Owner::of(page, load));
         let bodies = [page, filter].map(|it| command.slice_ref(it));
-        self.add(extent, label, owner, bodies, tx).map(|()| true)
+        self.add(extent, label, Owner::of(page, load), bodies, tx).map(|()| true)
     }
 
     /// Has the pages go that a restore has brought.
@@ -212,7 +198,7 @@ impl Ledger {
                 sealed.extend(unowned.map(|number| (Owner::Seals, (number, extent.link))));
                 let (page, times_ms) = (encode(&sealed), extent.newest_ms..=extent.newest_ms);
                 let label = Label { times_ms, page: digest_of(&page), filter: None };
-                self.add(extent, label, Some(Owner::Seals), [page.into(), Bytes::new()], tx)?;
+                self.add(extent, label, Owner::Seals, [page.into(), Bytes::new()], tx)?;
                 Ok(extent.end + 1)
             }
         }
@@ -222,7 +208,7 @@ impl Ledger {
         &self,
         mut extent: Extent,
         label: Label,
-        owner: Option<Owner>,
+        owner: Owner,
         [page, filter]: [Bytes; 2],
         tx: &mut Transaction,
     ) -> Result<()> {
@@ -232,13 +218,10 @@ impl Ledger {
         extent.served_ms = self.served_ms(&extent, tx);
         extent.newest_ms = extent.newest_ms.max(*label.times_ms.end());
         let Extent { end, link, newest_ms, served_ms, .. } = extent;
-        let account = owner.as_ref().map(|it| Account::in_row(tx.get_uncharged(&it.key())?));
-        let mut account = account.transpose()?.unwrap_or_default();
+        let mut account = Account::in_row(tx.get_uncharged(&owner.key())?)?;
         let previous = account.last.map_or(link, |it| it.1);
         let mut head = encode(&Head { previous, label, newest_ms, served_ms });
-        if let Some(owner) = owner.clone() {
-            head.extend(encode(&Owned { owner, previous: account.last.map(|it| it.0) }));
-        }
+        head.extend(encode(&Owned { owner: owner.clone(), previous: account.last.map(|it| it.0) }));
         let mut bytes = 0;
         for (kind, head, body) in [(APPEND, &head[..], page), (FILTER, &[], filter)] {
             if !body.is_empty() {
@@ -252,13 +235,8 @@ impl Ledger {
                 bytes += footprint.bytes() as u64;
             }
         }
-        match owner {
-            Some(owner) => {
-                bytes = account.add_page(tx, &owner, (end, digest_of(&head)), bytes);
-                account.save(tx, &owner);
-            }
-            None => extent.link = digest_of(&head),
-        }
+        bytes = account.add_page(tx, &owner, (end, digest_of(&head)), bytes);
+        account.save(tx, &owner);
         Extent { end: end + 1, bytes: extent.bytes + bytes, ..extent }.save(tx);
         if tx.fits() { Ok(()) } else { Err(Error::Refused(Lack::Space)) }
     }

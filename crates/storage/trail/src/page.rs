@@ -15,8 +15,6 @@ use crate::{APPEND, Event, Sheet, encode};
 const FILTERED_BYTES_MIN: usize = 512;
 /// Before they are deflated, as is the next.
 pub const PAGE_BYTES: usize = 1 << 20;
-/// Until the upgrade pages have no owners, so clients with fewer events share a page's 200 bytes.
-const SHARED_BYTES_MAX: usize = 2 << 10;
 
 pub type Digest = [u8; 32];
 
@@ -48,18 +46,14 @@ pub struct Label {
 }
 
 impl Page {
-    /// The sheets of each page.
-    pub fn lay_out(sheets: Vec<Sheet>, is_upgraded: bool) -> Vec<Vec<Sheet>> {
-        let bytes_of = |sheets: &[Sheet]| sheets.iter().map(|it| it.events.len()).sum::<usize>();
+    /// The sheets of each page. No two clients share one.
+    pub fn lay_out(sheets: Vec<Sheet>) -> Vec<Vec<Sheet>> {
         let mut by_client = BTreeMap::<_, Vec<_>>::new();
         for sheet in sheets {
             by_client.entry(sheet.who().client.clone()).or_default().push(sheet);
         }
-        let (shared, own): (Vec<_>, Vec<_>) = by_client
-            .into_values()
-            .partition(|it| !is_upgraded && bytes_of(it) <= SHARED_BYTES_MAX);
         let mut pages = Vec::<Vec<_>>::new();
-        for sheets in [shared.into_iter().flatten().collect()].into_iter().chain(own) {
+        for sheets in by_client.into_values() {
             let mut bytes = PAGE_BYTES;
             for sheet in sheets {
                 bytes += sheet.events.len();
@@ -157,7 +151,7 @@ mod tests {
         for key_id in 0..certificates {
             recorder.book(Who { client: "ward".into(), key_id }).note("Range", Outcome::Ok);
         }
-        let sheets = Page::lay_out(recorder.take(0), true).remove(0);
+        let sheets = Page::lay_out(recorder.take(0)).remove(0);
         let whole = Page::id_of("keeper", &sheets, false);
         let mut adopted = sheets.chunks(1).map(|it| Page::id_of("keeper", it, true));
         adopted.all(|it| it >> u32::BITS == whole >> u32::BITS && it < whole)

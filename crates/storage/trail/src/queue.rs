@@ -85,7 +85,7 @@ impl Queue {
         let (end, keepers) = self.first_sheets(view)?;
         let mut pages = Vec::new();
         for (keeper, sheets) in keepers {
-            for sheets in Page::lay_out(sheets, true) {
+            for sheets in Page::lay_out(sheets) {
                 Page::command(&keeper, new_id(), &sheets, pages.push_mut(Vec::new()));
             }
         }

@@ -80,9 +80,7 @@ pub const METADATA: Target = Target {
         };
         let headers = HeaderMap::from_iter(split(input).as_chunks().0.iter().filter_map(field));
         let (client, put) = (("clinic", Default::default()), crate::stores::put("a"));
-        Metadata::of(&headers)
-            .request_ids(client, &put, b"", || true)
-            .is_ok_and(|it| !it.is_empty())
+        Metadata::of(&headers).request_ids(client, &put, b"").is_ok_and(|it| !it.is_empty())
     },
 };
 

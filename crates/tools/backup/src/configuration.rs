@@ -84,10 +84,6 @@ impl LatestConfiguration {
         addresses(&self.cluster()) != addresses(earlier)
     }
 
-    pub fn is_upgraded(&self) -> bool {
-        Cluster::parse(&self.text(), self.file.path()).is_ok_and(|it| it.protocol >= 13)
-    }
-
     /// An editor may be saving the file just now, so one that is not valid is passed over. So is one
     /// of the same version, whose edits are not applied.
     pub async fn reread(&mut self) {

@@ -26,7 +26,6 @@ pub async fn restore_all(plan: &mut Plan, cluster: &Cluster, say: Say) -> Result
     let (target, origin) = (Target::connect(cluster)?, origin(plan));
     if !target.finish_opening(&origin).await? {
         open_other_restore(&target).await?;
-        check_protocol(plan, cluster).await?;
         clear_other_restore(&target, &origin, say).await?;
         let mut load = target.begin(&origin).await?;
         // Otherwise an earlier run has set them all.
@@ -55,20 +54,6 @@ pub async fn restore_all(plan: &mut Plan, cluster: &Cluster, say: Say) -> Result
 /// The configuration that the keepers go by. The file may be older, or have edits that are not applied.
 pub async fn committed(file: &Cluster) -> Result<Cluster> {
     Ok(Cluster::parse(&admin::fetch(file, FETCH_PATIENCE).await?.text, file.path())?)
-}
-
-/// Release 0.2.0 can neither inherit erasures nor read the audit trail of an upgraded cluster.
-async fn check_protocol(plan: &Plan, cluster: &Cluster) -> Result<()> {
-    let is_upgraded = |it: &Cluster| it.protocol >= 13;
-    let was_upgraded = plan.old_cluster(cluster, drop).await?.as_ref().is_some_and(is_upgraded);
-    if !is_upgraded(cluster) && (was_upgraded || plan.erasures.in_all_shards().next().is_some()) {
-        ensure!(
-            is_upgraded(&committed(cluster).await?),
-            "nothing was changed: the backup has erasures, or is of an upgraded cluster, and this one \
-             has the protocol of release 0.2.0; run `blindlog upgrade` first"
-        );
-    }
-    Ok(())
 }
 
 /// Two tries with the same origin load the same rows.

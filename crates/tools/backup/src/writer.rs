@@ -313,8 +313,7 @@ impl Writer {
 
     /// Otherwise all changes would get one date, until the clocks were back where they had been.
     async fn allow_for_setback(&mut self) -> Result<()> {
-        // Release 0.2.0 would take the dates for times.
-        if self.clock.set_back_from().is_none() || !self.config.is_upgraded() {
+        if self.clock.set_back_from().is_none() {
             return Ok(());
         }
         let sure = self.archive.last_end_before(&self.draft, self.clock.now()).await?;

@@ -132,8 +132,7 @@ impl Load {
                     .await?
                     .iter()
                     .all(|it| it.erasures >= first + some.len() as u64),
-                "the cluster cannot inherit erasures under the protocol of release 0.2.0; run \
-                 `blindlog upgrade` first"
+                "a shard has not stored the erasures that it is to inherit"
             );
         }
         Ok(())

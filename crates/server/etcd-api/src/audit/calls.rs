@@ -74,12 +74,9 @@ impl Connection {
         self.book.begin(&user.call(method, self.caller.address, touches))
     }
 
-    /// For the commands of a call that may write. A leader of 0.2.0 would not know it.
+    /// For the commands of a call that may write.
     pub fn witness(&self, entry: &mut Entry) -> Witness {
-        match self.api.is_upgraded() {
-            true => entry.witness(&self.api.host.identity().node().name),
-            false => Witness::default(),
-        }
+        entry.witness(&self.api.host.identity().node().name)
     }
 
     /// For a call that is of interest only if it is denied.

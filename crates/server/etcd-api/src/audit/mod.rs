@@ -95,7 +95,7 @@ impl Connection {
     /// told then. That is the end of a page which vouches for every chain, and so gives the seal.
     async fn seal_trail(&self, shard: ShardId, search: &Search) -> Result<Option<u64>, Status> {
         let opens = search.query.purpose == Purpose::Verify && search.pages.is_empty();
-        if !opens || !self.api.is_upgraded() {
+        if !opens {
             return Ok(None);
         }
         let command = Command::new(self.quota.client, u64::MAX, |to| to.push(trail::SEAL));

@@ -215,11 +215,10 @@ async fn gather(recorder: &Recorder, taken_bytes: usize, empty_at: &mut Instant)
 
 /// The spool has their ids first, so that a search drops those which the next run stores again.
 async fn lay_out(host: &Host, spool: &Spool, sheets: Vec<Sheet>, are_adopted: bool) -> Pages {
-    let is_upgraded = true;
     let laid_out = match are_adopted {
         // Then only a page that has all of a sheet can outrank it.
         true => sheets.into_iter().map(|it| vec![it]).collect(),
-        false => Page::lay_out(sheets, is_upgraded),
+        false => Page::lay_out(sheets),
     };
     spool
         .name_pages(host.recorder().notes(), &host.identity().node().name, laid_out, are_adopted)

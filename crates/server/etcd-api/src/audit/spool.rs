@@ -454,7 +454,7 @@ mod tests {
             refuse(&mut writer);
         }
         spool.is_slow.store(false, Relaxed);
-        let naming = spool.name_pages(notes, "k", Page::lay_out(recorder.take(0), false), false);
+        let naming = spool.name_pages(notes, "k", vec![recorder.take(0)], false);
         let (mut log, _) = join(naming, async { spool.pass_on(notes, &mut writer) }).await;
         if has_id {
             assert_eq!(log.len(), 1);

@@ -56,8 +56,6 @@ struct Candidacy {
     round: u64,
     /// The revision at which the last round found the key in its way, or else zero.
     seen: i64,
-    /// Whether every leader keeps claims. One of 0.2.0 does not.
-    has_claims: bool,
 }
 
 /// A key in the queue.
@@ -74,7 +72,7 @@ pub async fn campaign(election: Election, request: CampaignRequest) -> Won {
     let (caller, answer) = oneshot::channel();
     let (here, (prefix, _)) = (election.clone(), candidates(&request.name));
     tokio::spawn(async move {
-        let (_room, has_claims) = (room, election.connection.api.is_upgraded());
+        let _room = room;
         let mut candidacy = Candidacy {
             election,
             request,
@@ -82,7 +80,6 @@ pub async fn campaign(election: Election, request: CampaignRequest) -> Won {
             claimant: rand::random_range(1..u64::MAX),
             round: 0,
             seen: 0,
-            has_claims,
         };
         let won = candidacy.run().await;
         _ = candidacy.caller.send(won);
@@ -153,15 +150,13 @@ impl Candidacy {
     }
 
     /// If another try has `entered` the first round, this goes on to the last. Returns whether that is
-    /// a later one. A keeper of 0.2.0 cannot be asked.
+    /// a later one.
     async fn skip_rounds(&mut self, entered: &Result<Found, Status>) -> bool {
         let is_repeated = match entered {
             Ok(found) => found.claimant != self.claimant,
             Err(error) => error.code() == Code::AlreadyExists,
         };
-        let Some(id) =
-            self.election.id.filter(|_| self.has_claims && self.round == 0 && is_repeated)
-        else {
+        let Some(id) = self.election.id.filter(|_| self.round == 0 && is_repeated) else {
             return false;
         };
         let id_of = |round| id.of_step(Step::Entering.number_in(round));
@@ -262,27 +257,18 @@ impl Candidacy {
         Err(errors::not_begun())
     }
 
-    /// `None` if another try has left first. Without claims, a key that another call with that lease
-    /// has put since is put again, so that the other's leaving does not remove it.
+    /// `None` if another try has left first.
     async fn take(&mut self, entered: &KeyValue, found: Found) -> Result<Option<Found>, Status> {
-        let is_shared = found.record(0).is_some_and(|it| it.mod_revision != entered.mod_revision);
-        if self.election.id.is_none() && (self.has_claims || !is_shared) {
+        if self.election.id.is_none() {
             return Ok(Some(found));
         }
         let key = entered.key.clone();
         let put = PutRequest { key, ignore_value: true, ignore_lease: true, ..Default::default() };
-        let changed = match self.has_claims {
-            true => never(&entered.key),
-            false => Compare {
-                result: CompareResult::NotEqual.into(),
-                ..put_at(&entered.key, entered.mod_revision)
-            },
-        };
-        let again = RequestTxn(txn(Some(changed), [RequestPut(put)]));
+        let again = RequestTxn(txn(Some(never(&entered.key)), [RequestPut(put)]));
         let take =
             txn(Some(self.claim(created_at(&entered.key, entered.create_revision))), [again]);
         let taken = self.settle(&take, Step::Settling).await?;
-        let is_anothers = self.election.id.is_some() && taken.claimant != self.claimant;
+        let is_anothers = taken.claimant != self.claimant;
         let is_left = has_left(&taken)
             || taken.succeeded
                 && is_anothers

@@ -63,7 +63,7 @@ pub struct Election {
 struct Found {
     succeeded: bool,
     revision: i64,
-    /// Of the try that this answer was first given to. A leader of 0.2.0 names none.
+    /// Of the try that this answer was first given to. One that 0.2.0 stored names none.
     claimant: u64,
     responses: Vec<Response>,
 }

@@ -2,7 +2,6 @@
 
 mod renewals;
 mod shards;
-mod upgrade;
 
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
@@ -28,7 +27,6 @@ use crate::readers::off_thread;
 use crate::rights::Need;
 use crate::{Api, errors};
 use shards::Courier;
-pub use upgrade::Upgrade;
 
 /// Outlasts a failover of a shard that has keys of a revoked lease.
 const ENDING_TRIES: usize = 20;
@@ -65,8 +63,7 @@ impl Connection {
                 let revoker =
                     self.book.statement(&self.api.host.identity().node().name, call).encode();
                 let revoke = self.clone().revoke(request.id, id, revoker.into(), witness);
-                // Until the upgrade only the reply tells the audit trail which keys went, so it must
-                // outlive the call.
+                // It goes on if the caller leaves, which is quicker than the leaders' next turn.
                 let revoking = tokio::spawn(async { (revoke.await, room).0 });
                 revoking.await.unwrap_or_else(|_| Err(errors::unknown_outcome()))
             }
@@ -83,14 +80,12 @@ impl Connection {
     ) -> Result<LeaseGrantResponse, Status> {
         let (owner, takes_any_id) = (self.caller.proof.cert.bearer.name(), id == 0);
         let id = if takes_any_id { new_id() } else { id };
-        // No earlier lease had an id that is chosen here.
-        let is_upgraded_everywhere = !takes_any_id && self.api.is_upgraded_everywhere().await;
         let grant = |_| Call::Grant {
             id,
             ttl,
             owner: owner.to_owned(),
             takes_any_id,
-            is_upgraded_everywhere,
+            is_upgraded_everywhere: true,
         };
         let reply = loop {
             match self.at_home(Need::Lease, (witness, request_id), grant).await {
@@ -115,7 +110,7 @@ impl Connection {
             |by| Call::Revoke { id, by: nobody.clone().unwrap_or(by), revoker: revoker.clone() };
         let reply = self.at_home(Need::Lease, (&witness, request_id), revoke).await?;
         for _ in 0..ENDING_TRIES {
-            match steps::finish_revoke(&self.courier(), &reply, &revoker).await {
+            match steps::finish_revoke(&self.courier(), &reply).await {
                 Ok(mut revision) => {
                     // Each try finishes it anew, so the first to do so stores the answer.
                     if let Some(id) = request_id.filter(|_| reply.task.is_some()) {
@@ -241,9 +236,6 @@ impl Connection {
         let Self { api, caller, quota, .. } = self;
         let mut permit = api.gate.check(caller, need).await?;
         loop {
-            // A leader of 0.2.0 cannot repeat the answer to a lease's command. If this keeper has
-            // missed the upgrade, its permit is outdated, and the next turn has the id.
-            let id = id.filter(|_| api.is_upgraded());
             let actor = match api.gate.denies(caller, Need::Administration) {
                 true => Actor::Client(caller.proof.cert.bearer.name().to_owned()),
                 false => Actor::Administrator,

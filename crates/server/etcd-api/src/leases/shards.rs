@@ -4,7 +4,6 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keeper_server::{Command, Handle};
@@ -15,7 +14,7 @@ use records::{Rejection, Request, RequestId};
 use store::ClientId;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tonic::Status;
-use trail::{Statement, Witness};
+use trail::Witness;
 
 use crate::Api;
 use crate::answer::Outcome;
@@ -41,14 +40,6 @@ impl Shards for Courier<'_> {
 
     fn others(&self) -> Vec<ShardId> {
         self.api.cluster.shards().iter().map(|it| it.id).filter(|&it| it != HOME).collect()
-    }
-
-    fn is_upgraded(&self) -> bool {
-        self.api.is_upgraded()
-    }
-
-    fn note_deleted(&self, revoker: &[u8], keys: &[Bytes]) {
-        Statement::of_revoke(revoker, keys).inspect(|it| self.api.host.recorder().record(it));
     }
 }
 

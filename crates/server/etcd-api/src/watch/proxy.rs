@@ -67,7 +67,7 @@ impl Api {
     async fn another_knows(&self, key: u64, client: ClientId) -> bool {
         let asking =
             timeout(TELLING_INTERVAL / 4, self.ask(HOME, client, Question::IsProxy { key }));
-        self.is_upgraded() && matches!(asking.await, Ok(Ok(Ok(answer))) if answer[..] == [1])
+        matches!(asking.await, Ok(Ok(Ok(answer))) if answer[..] == [1])
     }
 }
 

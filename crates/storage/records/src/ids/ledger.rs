@@ -114,7 +114,6 @@ impl Ledger {
         tx: &mut Transaction,
         served_ms: u64,
         passed_ms: u64,
-        is_upgraded: &dyn Fn() -> bool,
     ) -> Result<bool, Error> {
         if self.first == self.end {
             return Ok(false);
@@ -134,7 +133,7 @@ impl Ledger {
                 self.append(tx, &join(&dates, page, None));
             }
             Some(made) => {
-                minutes::note(tx, made, &self.forgotten, is_upgraded)?;
+                minutes::note(tx, made, &self.forgotten)?;
                 self.forgotten.add(made);
             }
             None => {}

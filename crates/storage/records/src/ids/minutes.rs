@@ -30,18 +30,9 @@ pub fn contain(tx: &Transaction, time_ms: u64) -> Result<bool, Error> {
     Ok(earlier.contains(time_ms) || load(tx, &key)?[byte] & bit != 0)
 }
 
-/// Call it before `made` joins `so_far`. A leader of 0.2.0 notes no minute, so the first is noted only
-/// once none can lead.
-pub fn note(
-    tx: &mut Transaction,
-    made: Span,
-    so_far: &Forgotten,
-    is_upgraded: &dyn Fn() -> bool,
-) -> Result<(), Error> {
+/// Call it before `made` joins `so_far`.
+pub fn note(tx: &mut Transaction, made: Span, so_far: &Forgotten) -> Result<(), Error> {
     if tx.get_uncharged(EARLIER)?.is_none() {
-        if !is_upgraded() {
-            return Ok(());
-        }
         let head = postcard::to_extend(so_far, Vec::new()).expect("a Vec has room");
         tx.put(EARLIER, &head, Bytes::new());
     }

@@ -168,11 +168,7 @@ impl Ids {
     }
 
     /// Closes the open page, so that no later batch repeats it, and forgets the pages that are due.
-    pub fn housekeep(
-        &self,
-        tx: &mut Transaction,
-        is_upgraded: &dyn Fn() -> bool,
-    ) -> Result<(), Error> {
+    pub fn housekeep(&self, tx: &mut Transaction) -> Result<(), Error> {
         let (Some(tenure), Some(row)) = (tx.tenure(), tx.get_uncharged(LEDGER)?) else {
             return Ok(());
         };
@@ -189,7 +185,7 @@ impl Ids {
             let is_sparing = !tx.low_on_space() && ledger.has_timeless(tx)?;
             for _ in 0..PAGES_FORGOTTEN_AT_ONCE {
                 let has_room = is_sparing && ledger.bytes < self.limits.spare_bytes;
-                if has_room || !ledger.forget_first(tx, due_ms, passed_ms, is_upgraded)? {
+                if has_room || !ledger.forget_first(tx, due_ms, passed_ms)? {
                     break;
                 }
             }

@@ -1,13 +1,9 @@
 //! The commands about leases, and their replies.
-//!
-//! Release 0.2.0 knows the calls up to `Copy`. It ignores the fields that have since been added at
-//! the ends, and what it sends is [read with zeros](super::rows::decode_padded) for them.
 
 use bytes::Bytes;
 use paxos::ShardId;
 use serde::{Deserialize, Serialize};
 
-use super::rows::decode_padded;
 use super::{LEASE, clock};
 use crate::{Rejection, rejection};
 
@@ -19,7 +15,7 @@ pub enum Call {
         owner: String,
         /// Whether the next free id will do.
         takes_any_id: bool,
-        /// Whether every shard has replied that it is upgraded.
+        /// Whether every shard is known to have protocol 13. Only a keeper of 0.3.0 can doubt that.
         is_upgraded_everywhere: bool,
     },
     Renew {
@@ -88,6 +84,7 @@ pub struct Reply {
     /// Of the lease whose keys were deleted. It is empty after an expiry.
     pub revoker: Bytes,
     pub task: Option<Task>,
+    /// Always true. A keeper of 0.3.0 asks every shard for it.
     pub is_upgraded: bool,
 }
 
@@ -122,13 +119,13 @@ impl Call {
     }
 
     pub(super) fn decode(command: &[u8]) -> Result<Self, Rejection> {
-        decode_padded(&command[1..]).ok_or(Rejection::Malformed)
+        postcard::from_bytes(&command[1..]).or(Err(Rejection::Malformed))
     }
 }
 
 impl Reply {
     pub fn decode(response: &[u8]) -> Result<Self, Rejection> {
-        decode_padded(response).ok_or(Rejection::Malformed)
+        postcard::from_bytes(response).or(Err(Rejection::Malformed))
     }
 
     /// Takes in a copy's reply to [`Call::Inspect`], unless that is left of an earlier lease.

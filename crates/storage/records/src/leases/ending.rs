@@ -34,7 +34,7 @@ impl Leasing<'_> {
                 break;
             }
             let mut lease = Lease::load(self.tx, id)?.ok_or_else(inconsistent)?;
-            if self.tx.shard() != HOME || self.must_close(&lease) {
+            if self.tx.shard() != HOME || lease.must_close() {
                 self.queue(&mut lease);
             } else if self.end(lease)?.task.is_some() {
                 // That may have undone the ends before it.
@@ -59,7 +59,7 @@ impl Leasing<'_> {
             return Ok(Reply { task: lease.task(), ..Reply::default() });
         }
         let mut lease = Lease { revoker, ..lease };
-        if !self.must_close(&lease) {
+        if !lease.must_close() {
             return self.end(lease);
         }
         self.queue(&mut lease);
@@ -89,7 +89,7 @@ impl Leasing<'_> {
         }
         if lease.weight <= LEASE_WEIGHT_MAX {
             let keys = self.delete_keys(&lease, rows::keys_of(self.tx, lease.id)?)?;
-            if self.tx.fits() || !self.has_tickets(&lease) {
+            if self.tx.fits() {
                 return Ok(Reply { keys, ..reply });
             }
             self.tx.discard();
@@ -121,18 +121,10 @@ impl Leasing<'_> {
             writing.delete(key.clone(), latest)?;
         }
         self.pace.count(writing.finish());
-        if self.has_tickets(lease)
-            && let Some(statement) = Statement::of_revoke(&lease.revoker, &keys)
-        {
+        if let Some(statement) = Statement::of_revoke(&lease.revoker, &keys) {
             Queue::add(self.tx, &statement)?;
             return Ok(Vec::new());
         }
         Ok(keys)
-    }
-
-    fn must_close(&self, lease: &Lease) -> bool {
-        self.has_tickets(lease)
-            && lease.is_living()
-            && lease.copies().is_none_or(|it| !it.is_empty())
     }
 }

@@ -56,7 +56,6 @@ pub(crate) struct Leasing<'a> {
     pub clock: &'a LeaseClock,
     pub pace: &'a Pace,
     pub history_age: Duration,
-    pub is_upgraded: &'a dyn Fn() -> bool,
 }
 
 impl Leasing<'_> {
@@ -78,7 +77,7 @@ impl Leasing<'_> {
             (Call::Share { id, with }, true) => self.share(id, with, now_ms)?,
             (Call::Inspect { id, with_keys }, _) => self.inspect(id, with_keys, now_ms)?,
             (Call::End { id, grant, ticket }, _) => self.end_grant(id, grant, ticket)?,
-            (Call::Revoke { id, .. }, false) => self.revoke_unnumbered(id)?,
+            (Call::Revoke { .. }, false) => return Err(Rejection::LeaseNotFound.into()),
             (Call::Copy { id, left_ms, grant, ticket }, false) => {
                 self.copy(id, left_ms, [grant, ticket], now_ms)?
             }
@@ -87,8 +86,8 @@ impl Leasing<'_> {
             (Call::Probe, _) => return Err(Rejection::LeaseNotCopied(0).into()),
             _ => return Err(Rejection::Malformed.into()),
         };
-        let (revision, is_upgraded) = (Counters::load(self.tx)?.revision, (self.is_upgraded)());
-        Ok(Reply { revision, is_upgraded, ..reply }.accept())
+        let revision = Counters::load(self.tx)?.revision;
+        Ok(Reply { revision, is_upgraded: true, ..reply }.accept())
     }
 
     fn grant(
@@ -110,8 +109,7 @@ impl Leasing<'_> {
                 return Err(Rejection::Deleting.into());
             }
         }
-        let number = 2 * self.number() + u64::from(!is_upgraded_everywhere);
-        let grant = if (self.is_upgraded)() { number } else { 0 };
+        let grant = 2 * self.number() + u64::from(!is_upgraded_everywhere);
         let mut lease = Lease { ttl, owner: Some(owner), grant, ..self.create(id, now_ms)? };
         lease.save_ending(self.tx, end_of(ttl, now_ms));
         Ok(Reply { leases: vec![lease.standing(now_ms)], ..Reply::default() })
@@ -176,7 +174,7 @@ impl Leasing<'_> {
 
     /// Stores it as a [`Task`], with a new ticket.
     fn queue(&mut self, lease: &mut Lease) {
-        lease.ticket = if self.has_tickets(lease) { self.number() } else { 0 };
+        lease.ticket = self.number();
         lease.save_ending(self.tx, IN_DOUBT);
     }
 
@@ -184,11 +182,6 @@ impl Leasing<'_> {
     /// after that gets a higher one.
     fn number(&self) -> u64 {
         self.tx.slot().0 + LOADED + 1
-    }
-
-    /// An earlier leader may have heard of the upgrade sooner than this one.
-    fn has_tickets(&self, lease: &Lease) -> bool {
-        (self.is_upgraded)() || lease.grant != 0 || lease.ticket != 0
     }
 }
 
@@ -210,15 +203,11 @@ pub fn granted_ttl(view: &impl View, id: i64) -> Result<i64, Failure> {
 }
 
 /// Whether a key may be put under the lease.
-pub(crate) fn check(
-    tx: &Transaction,
-    id: i64,
-    is_upgraded: &dyn Fn() -> bool,
-) -> Result<(), Failure> {
+pub(crate) fn check(tx: &Transaction, id: i64) -> Result<(), Failure> {
     match (Lease::load(tx, id)?, tx.shard()) {
         (Some(lease), HOME) if lease.is_living() => Ok(()),
         (_, HOME) => Err(Rejection::LeaseNotFound.into()),
-        (Some(copy), _) if copy.ends_ms != IN_DOUBT && !copy.is_outdated(is_upgraded) => Ok(()),
+        (Some(copy), _) if copy.ends_ms != IN_DOUBT && !copy.is_outdated() => Ok(()),
         _ => Err(Rejection::LeaseNotCopied(id).into()),
     }
 }
@@ -232,9 +221,9 @@ pub(crate) fn reattach(
 ) -> Result<(), Failure> {
     let [old, new] = [old, new].map(|facts| facts.map_or(0, |it| it.lease));
     let weight = rows::weight_of(key);
-    // A put with `ignore_lease` names none. A keeper of 0.2.0 would not ask the home for it.
+    // A put with `ignore_lease` names no lease, so nothing has checked it yet.
     if old == new && new != 0 && Lease::load(tx, new)?.is_some_and(|it| it.ticket != 0) {
-        check(tx, new, &|| true)?;
+        check(tx, new)?;
     }
     if old != new && old != 0 {
         let lease = Lease::load(tx, old)?.ok_or_else(inconsistent)?;
@@ -259,7 +248,6 @@ pub(crate) fn reattach(
 pub(crate) fn load(
     tx: &mut Transaction,
     clock: &LeaseClock,
-    is_upgraded: bool,
     id: i64,
     ttl: Option<i64>,
 ) -> Result<(), Failure> {
@@ -270,8 +258,7 @@ pub(crate) fn load(
         let now_ms = clock.read(tx)?;
         let lease = known.map_or_else(|| Lease::create(tx, id, now_ms), Ok)?;
         let ends_ms = if tx.shard() == HOME { end_of(ttl, now_ms) } else { IN_DOUBT };
-        Lease { ttl, grant: if is_upgraded { LOADED } else { 0 }, ..lease }
-            .save_ending(tx, ends_ms);
+        Lease { ttl, grant: LOADED, ..lease }.save_ending(tx, ends_ms);
     }
     Ok(())
 }
@@ -289,7 +276,7 @@ pub(crate) fn clear_some(tx: &mut Transaction, rows_max: usize) -> Result<bool, 
 }
 
 /// Whether none of a copy's keys is of the home's lease. A copy without a number may have taken keys
-/// of any lease that was granted before its shard was upgraded. Those have zero or an odd number.
+/// of any lease that was granted before its shard had protocol 13. Those have zero or an odd number.
 fn differ(copy: u64, home: u64) -> bool {
     copy != home && home != 0 && (copy != 0 || home.is_multiple_of(2))
 }

@@ -94,9 +94,14 @@ impl Lease {
         self.ttl > 0 && self.next_key.is_none()
     }
 
-    /// For a copy: whether it is from before the upgrade, and must ask which lease has its id now.
-    pub fn is_outdated(&self, is_upgraded: &dyn Fn() -> bool) -> bool {
-        self.grant == 0 && is_upgraded()
+    /// For a copy: whether it is from before protocol 13, and must ask which lease has its id now.
+    pub fn is_outdated(&self) -> bool {
+        self.grant == 0
+    }
+
+    /// In the home: whether it has copies to put in doubt before it can end.
+    pub fn must_close(&self) -> bool {
+        self.is_living() && self.copies().is_none_or(|it| !it.is_empty())
     }
 
     /// `None` if any shard may have one.
@@ -236,7 +241,7 @@ pub fn tasks(view: &impl View, from: i64, count: usize) -> Result<Vec<Task>, Err
 }
 
 /// Reads up to four fields that are missing at the end as zero, empty or `None`.
-pub fn decode_padded<T: DeserializeOwned>(encoded: &[u8]) -> Option<T> {
+fn decode_padded<T: DeserializeOwned>(encoded: &[u8]) -> Option<T> {
     postcard::from_bytes(&[encoded, &[0; 4]].concat()).ok()
 }
 

@@ -3,11 +3,10 @@
 //! Each shard's leader does its stored tasks, and a call that waits for one takes the same steps to
 //! save time. So any step may be repeated, come late or never come.
 
-use bytes::Bytes;
-use futures_util::future::join_all;
+use futures_util::future::try_join_all;
 use paxos::ShardId;
 
-use super::{Actor, Call, HOME, Reply, Standing, Task};
+use super::{Call, HOME, Reply, Task};
 use crate::Rejection;
 
 /// A cluster, as one keeper reaches it.
@@ -23,11 +22,6 @@ pub trait Shards: Sync {
 
     /// All but the home.
     fn others(&self) -> Vec<ShardId>;
-
-    /// See [`config::is_upgraded`].
-    fn is_upgraded(&self) -> bool;
-
-    fn note_deleted(&self, revoker: &[u8], keys: &[Bytes]);
 }
 
 #[derive(Debug, PartialEq)]
@@ -41,9 +35,6 @@ type Stepped<T, S> = Result<T, Stop<<S as Shards>::Silence>>;
 /// Gives `shard` a copy that takes keys, and returns true, unless the lease does not exist. While it
 /// is closing, this is rejected as [`Rejection::Deleting`].
 pub async fn copy<S: Shards>(shards: &S, shard: ShardId, id: i64) -> Stepped<bool, S> {
-    if !shards.is_upgraded() {
-        return tell(shards, shard, id, 0).await;
-    }
     loop {
         match shards.call(shard, Call::Ask { id }).await?.task {
             Some(task) if task.is_over => _ = end_all(shards, shard, &task).await?,
@@ -55,20 +46,12 @@ pub async fn copy<S: Shards>(shards: &S, shard: ShardId, id: i64) -> Stepped<boo
 
 /// Takes the home's reply to a [`Call::Revoke`]. Once the keys are gone in every shard, it returns the
 /// home's revision.
-pub async fn finish_revoke<S: Shards>(
-    shards: &S,
-    reply: &Reply,
-    revoker: &[u8],
-) -> Stepped<i64, S> {
-    shards.note_deleted(revoker, &reply.keys);
-    let lease = reply.leases.first().ok_or(Stop::Rejected(Rejection::LeaseNotFound));
-    if let Some(task) = &reply.task {
-        let revision = close(shards, task).await?;
-        return lease.map(|_| revision);
-    }
-    let Standing { id, copies, .. } = lease?;
-    let end = |shard| end_unnumbered(shards, shard, *id, revoker);
-    all(with_copies(shards, copies).into_iter().map(end)).await.map(|_| reply.revision)
+pub async fn finish_revoke<S: Shards>(shards: &S, reply: &Reply) -> Stepped<i64, S> {
+    let revision = match &reply.task {
+        Some(task) => close(shards, task).await?,
+        None => reply.revision,
+    };
+    reply.leases.first().map(|_| revision).ok_or(Stop::Rejected(Rejection::LeaseNotFound))
 }
 
 /// Does a task that `shard` has stored.
@@ -88,11 +71,11 @@ pub fn with_copies(shards: &impl Shards, copies: &Option<Vec<ShardId>>) -> Vec<S
 async fn close<S: Shards>(shards: &S, task: &Task) -> Stepped<i64, S> {
     let copies = with_copies(shards, &task.copies);
     let doubt = Call::Doubt { id: task.id, revoker: task.revoker.clone() };
-    all(copies.clone().into_iter().map(|shard| shards.call(shard, doubt.clone()))).await?;
-    let at_home = delete(shards, HOME, task.end()).await?;
+    try_join_all(copies.clone().into_iter().map(|shard| shards.call(shard, doubt.clone()))).await?;
+    let at_home = shards.call(HOME, task.end()).await?;
     let may_be_renewed = at_home.leases.is_empty() && task.revoker.is_empty();
     if !may_be_renewed {
-        all(copies.into_iter().map(|shard| end_all(shards, shard, task))).await?;
+        try_join_all(copies.into_iter().map(|shard| end_all(shards, shard, task))).await?;
     }
     match at_home.task {
         Some(_) => end_all(shards, HOME, task).await,
@@ -104,45 +87,17 @@ async fn close<S: Shards>(shards: &S, task: &Task) -> Stepped<i64, S> {
 async fn tell<S: Shards>(shards: &S, shard: ShardId, id: i64, ticket: u64) -> Stepped<bool, S> {
     let Reply { leases, grant, .. } = shards.call(HOME, Call::Share { id, with: shard }).await?;
     let left_ms = leases.first().map(|it| it.left_ms);
-    delete(shards, shard, Call::Copy { id, left_ms, grant, ticket }).await?;
-    // Without a ticket, the copy may have been made after a revoke had passed the shard.
-    Ok(left_ms.is_some() && (ticket != 0 || !end_unnumbered(shards, shard, id, &[]).await?))
+    shards.call(shard, Call::Copy { id, left_ms, grant, ticket }).await?;
+    Ok(left_ms.is_some())
 }
 
 /// Returns the shard's revision.
 async fn end_all<S: Shards>(shards: &S, shard: ShardId, task: &Task) -> Stepped<i64, S> {
     loop {
-        if let Reply { task: None, revision, .. } = delete(shards, shard, task.end()).await? {
+        if let Reply { task: None, revision, .. } = shards.call(shard, task.end()).await? {
             return Ok(revision);
         }
     }
-}
-
-/// Waits for every step even if one fails, since the others' replies name keys for the audit trail.
-async fn all<T, E>(steps: impl Iterator<Item: Future<Output = Result<T, E>>>) -> Result<(), E> {
-    join_all(steps).await.into_iter().try_for_each(|it| it.map(drop))
-}
-
-async fn delete<S: Shards>(shards: &S, shard: ShardId, call: Call) -> Stepped<Reply, S> {
-    shards.call(shard, call).await.inspect(|it| shards.note_deleted(&it.revoker, &it.keys))
-}
-
-/// Protocol 12's way to end a copy if its lease is gone. Returns whether it is.
-async fn end_unnumbered<S: Shards>(
-    shards: &S,
-    shard: ShardId,
-    id: i64,
-    revoker: &[u8],
-) -> Stepped<bool, S> {
-    if !shards.call(HOME, Call::Share { id, with: shard }).await?.leases.is_empty() {
-        return Ok(false);
-    }
-    let revoke = Call::Revoke { id, by: Actor::Administrator, revoker: Bytes::new() };
-    match shards.call(shard, revoke).await {
-        Err(Stop::Rejected(Rejection::LeaseNotFound)) => {}
-        reply => shards.note_deleted(revoker, &reply?.keys),
-    }
-    Ok(true)
 }
 
 impl Task {

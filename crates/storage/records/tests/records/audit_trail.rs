@@ -188,15 +188,12 @@ fn repeated_checks_push_out_no_client() {
 }
 
 #[test]
-fn no_two_clients_share_a_page_once_upgraded() {
-    let pages = |is_upgraded| {
-        let recorder = Recorder::default();
-        for client in ["ward", "kiosk"] {
-            recorder.book(Who { client: client.into(), key_id: 1 }).note("Range", Outcome::Ok);
-        }
-        Page::lay_out(recorder.take(0), is_upgraded).len()
-    };
-    assert_eq!([false, true].map(pages), [1, 2]);
+fn no_two_clients_share_a_page() {
+    let recorder = Recorder::default();
+    for client in ["ward", "kiosk"] {
+        recorder.book(Who { client: client.into(), key_id: 1 }).note("Range", Outcome::Ok);
+    }
+    assert_eq!(Page::lay_out(recorder.take(0)).len(), 2);
 }
 
 /// Returns the number of pages that the seal is for.
@@ -217,9 +214,10 @@ fn a_seal_outlasts_the_upgrade_and_discarded_pages() {
     let (mut seals, retention) =
         (Vec::new(), Retention { age: Duration::MAX, bytes: 50_000, grows: false });
     rig.since_last_run = Some(Duration::from_secs(1));
-    // The third leader has not heard of the upgrade yet.
-    for (is_upgraded, pages) in [(false, 2), (true, 2), (false, 2), (true, 400)] {
-        let ledger = Ledger::following(move || retention).with_upgrade(move || is_upgraded);
+    // It has two pages, which have no owner.
+    rig.plant_old(include_str!("protocol-12/trail.txt"));
+    for pages in [0, 2, 2, 400] {
+        let ledger = Ledger::following(move || retention);
         rig.lead_with(Records::new(FOREVER).with_trail(ledger));
         for _ in 0..pages {
             assert!(rig.execute(vec![page_of("kiosk", 8..9)])[0].is_ok());

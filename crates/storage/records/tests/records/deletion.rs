@@ -6,7 +6,7 @@ use etcd_proto::response_op::Response;
 use etcd_proto::{Compare, TxnResponse};
 use etcd_proto::{DeleteRangeResponse, RangeRequest, RangeResponse, WatchCreateRequest};
 use prost::Message;
-use records::{Chunk, Records, Rejection, Request};
+use records::{Chunk, Rejection, Request};
 
 use crate::rig::*;
 use crate::watch::{page, watch};
@@ -81,9 +81,8 @@ fn deleted(response: bytes::Bytes) -> i64 {
 }
 
 /// Begins a large delete whose first piece finds only deleted keys, and then fills the disks.
-fn stalled(machine: Records) -> (Rig, i64) {
+fn stalled() -> (Rig, i64) {
     let mut rig = Rig::new(FOREVER);
-    rig.lead_with(machine);
     rig.write_all((0..4000).map(|it| put(format!("la{it:04}"), "")));
     rig.write(delete("la", "lb")).unwrap();
     rig.write_all((0..700).map(key).chain(["k", "m"].map(String::from)).map(|it| put(it, "1")));
@@ -104,7 +103,7 @@ fn count(rig: &Rig, revision: i64) -> Result<i64, Rejection> {
 
 #[test]
 fn one_that_full_disks_stop_reads_as_ended_and_each_revision_keeps_its_answer() {
-    let (mut rig, before) = stalled(Records::new(FOREVER));
+    let (mut rig, before) = stalled();
     let stalled_at = rig.revision();
     assert_eq!(stalled_at, before + 1, "it went on without room");
     let at = |revision| RangeRequest { revision, ..everything() };
@@ -139,12 +138,6 @@ fn one_that_full_disks_stop_reads_as_ended_and_each_revision_keeps_its_answer() 
     check(&rig);
     let refusal = Rejection::WithinDelete { before, last: rig.revision() };
     assert_eq!(rig.read(&as_watched, UNLIMITED), Err(refusal));
-}
-
-#[test]
-fn none_is_marked_as_stalled_before_the_upgrade() {
-    let (rig, _) = stalled(Records::new(FOREVER).with_upgrade(|| false));
-    assert_eq!(count(&rig, 0), Err(Rejection::Deleting));
 }
 
 #[test]

@@ -525,13 +525,7 @@ fn a_leader_whose_clock_is_years_behind_takes_new_ids() {
 /// K142
 #[test]
 fn stray_ids_of_long_ago_do_not_close_the_gap_that_clocks_have_jumped_over() {
-    // Until the upgrade, the ledger's spans decide alone.
-    [false, true].into_iter().for_each(jump_after_stray_ids);
-}
-
-fn jump_after_stray_ids(is_upgraded: bool) {
     let mut rig = Rig::new(FOREVER);
-    rig.lead_with(Records::new(FOREVER).with_upgrade(move || is_upgraded));
     let (truth, year) = (rig.now + 40 * 365 * 24 * HOUR, 365 * 24 * HOUR);
     rig.now = truth;
     rig.execute([30, 20, 10, 0].map(|it| put_made_at(truth - it * year)).into());
@@ -566,15 +560,19 @@ fn clocks_that_all_jump_ahead_again_and_again_shut_nobody_out_once_they_are_righ
 
 #[test]
 fn an_id_that_was_forgotten_around_the_upgrade_stays_refused() {
-    let (mut rig, mut made_at) = (Rig::new(FOREVER), Vec::new());
-    // The third leader has not yet heard of the upgrade.
-    for (is_upgraded, has_minutes) in [(false, false), (true, true), (false, true)] {
-        rig.lead_with(Records::new(FOREVER).with_upgrade(move || is_upgraded));
+    let mut rig = Rig::new(FOREVER);
+    // It has forgotten these two, and noted no minute.
+    rig.plant_old(include_str!("protocol-12/forgotten-ids.txt"));
+    let mut made_at = vec![rig.now - 3 * MINUTE, rig.now];
+    rig.now += 12 * MINUTE;
+    made_at.iter().for_each(|&it| assert_eq!(rig.send(put_made_at(it)), Err(Rejection::IdTooOld)));
+    for _ in 0..2 {
+        rig.begin_term(FOREVER);
         // One page has both, and the minutes between.
         made_at.extend([rig.now - 3 * MINUTE, rig.now]);
         rig.execute(made_at[made_at.len() - 2..].iter().copied().map(put_made_at).collect());
         rig.serve_for(12 * MINUTE);
-        assert_eq!(rig.reader.snapshot().get(b"j").unwrap().is_some(), has_minutes);
+        assert!(rig.reader.snapshot().get(b"j").unwrap().is_some());
     }
     made_at.iter().for_each(|&it| assert_eq!(rig.send(put_made_at(it)), Err(Rejection::IdTooOld)));
     rig.rows();

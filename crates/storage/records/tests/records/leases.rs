@@ -9,7 +9,7 @@ use etcd_proto::*;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use records::leases::{Actor, Call, Reply, Task};
-use records::{Records, Rejection, Request, RequestId};
+use records::{Rejection, Request, RequestId};
 
 use crate::rig::*;
 
@@ -47,6 +47,13 @@ impl Rig {
 
     pub fn tasks(&self) -> Vec<Task> {
         records::leases::tasks(&self.reader.snapshot(), 0, usize::MAX).unwrap()
+    }
+
+    /// Of its first task. It is private, and so is read from the task's encoding.
+    fn ticket(&self) -> u64 {
+        let task = postcard::to_stdvec(&self.tasks()[0]).unwrap();
+        let (_id, _grant, ticket): (i64, u64, u64) = postcard::from_bytes(&task).unwrap();
+        ticket
     }
 
     /// Each key gets lease 1.
@@ -233,30 +240,45 @@ fn a_lease_takes_no_more_keys_than_one_revision_can_delete() {
     assert_eq!((rig.revision(), rig.call(Call::List).unwrap().leases.len()), (before + 2, 0));
 }
 
-/// In protocol 12, with the commands as 0.2.0 spells them.
 #[test]
 fn a_copy_ends_only_when_its_time_is_up_and_the_home_says_so() {
     let mut rig = Rig::of_shard(1);
-    rig.lead_with(Records::new(FOREVER).with_upgrade(|| false));
-    let tell = |rig: &mut Rig, left_ms: Option<u64>| {
-        let copy = postcard::to_stdvec(&(b'x', 6_u8, 1_i64, left_ms)).unwrap();
-        rig.execute(vec![copy.into()]).remove(0).unwrap();
-        rig.commit();
+    let tell = |rig: &mut Rig, left_ms, ticket| {
+        rig.call(Call::Copy { id: 1, left_ms, grant: 8, ticket }).unwrap();
     };
     let in_doubt = |rig: &Rig| Vec::from_iter(rig.tasks().iter().map(|it| it.id));
     assert_eq!(rig.write(leased("a", 1)), Err(Rejection::LeaseNotCopied(1)));
+    rig.call(Call::Ask { id: 1 }).unwrap();
     for _ in 0..2 {
-        tell(&mut rig, Some(1000));
+        let ticket = rig.ticket();
+        tell(&mut rig, Some(1000), ticket);
         rig.write(leased("a", 1)).unwrap();
         // Word of an earlier lease with the same id.
-        tell(&mut rig, None);
+        tell(&mut rig, None, ticket);
         assert!(rig.has("a") && in_doubt(&rig).is_empty());
         rig.idle_for(10 * SECOND);
         assert!(rig.has("a") && in_doubt(&rig) == [1]);
         assert_eq!(rig.write(leased("b", 1)), Err(Rejection::LeaseNotCopied(1)));
     }
-    tell(&mut rig, None);
+    let ticket = rig.ticket();
+    tell(&mut rig, None, ticket);
     assert!(!rig.has("a") && in_doubt(&rig).is_empty());
+}
+
+/// Protocol 12 stored no tickets.
+#[test]
+fn a_copy_that_was_in_doubt_before_the_upgrade_believes_only_the_first_answer() {
+    for left_ms in [None, Some(60_000)] {
+        let mut rig = Rig::of_shard(1);
+        rig.plant_old(include_str!("protocol-12/copy-in-doubt.txt"));
+        assert_eq!(rig.ticket(), 0);
+        let tell = |left_ms| Call::Copy { id: 1, left_ms, grant: 0, ticket: 0 };
+        rig.call(tell(left_ms)).unwrap();
+        assert_eq!([rig.has("early"), rig.write(leased("a", 1)).is_ok()], [left_ms.is_some(); 2]);
+        rig.call(Call::Doubt { id: 1, revoker: Bytes::new() }).unwrap();
+        rig.call(tell(Some(60_000))).unwrap();
+        assert_eq!(rig.write(leased("b", 1)), Err(Rejection::LeaseNotCopied(1)));
+    }
 }
 
 #[test]
@@ -320,8 +342,7 @@ fn a_lease_that_does_not_fit_on_the_disks_holds_up_no_other() {
 fn a_copy_from_before_the_upgrade_leaves_no_key_to_a_later_lease() {
     let mut rig = Rig::of_shard(1);
     let tell = |rig: &mut Rig, grant| {
-        // A ticket is its slot's number and two.
-        let ticket = rig.reader.applied().0 + 1;
+        let ticket = rig.ticket();
         rig.call(Call::Copy { id: 1, left_ms: Some(60_000), grant, ticket }).unwrap();
         rig.write(leased(grant, 1)).unwrap();
     };
@@ -337,17 +358,14 @@ fn a_copy_from_before_the_upgrade_leaves_no_key_to_a_later_lease() {
 fn a_copy_that_was_left_behind_before_the_upgrade_gives_no_key_to_a_later_lease() {
     for is_upgraded_everywhere in [true, false] {
         let (mut home, mut rig) = (Rig::new(FOREVER), Rig::of_shard(1));
-        rig.lead_with(Records::new(FOREVER).with_upgrade(|| false));
-        rig.call(Call::Copy { id: 1, left_ms: Some(60_000), grant: 0, ticket: 0 }).unwrap();
-        rig.write(leased("early", 1)).unwrap();
-        rig.begin_term(FOREVER);
+        rig.plant_old(include_str!("protocol-12/copy.txt"));
 
         let (owner, takes_any_id) = ("ward".into(), false);
         let later = Call::Grant { id: 1, ttl: 60, owner, takes_any_id, is_upgraded_everywhere };
         home.call(later).unwrap();
         assert_eq!(rig.write(leased("late", 1)), Err(Rejection::LeaseNotCopied(1)));
         rig.call(Call::Ask { id: 1 }).unwrap();
-        let ticket = rig.reader.applied().0 + 1;
+        let ticket = rig.ticket();
         let grant = home.call(Call::Share { id: 1, with: paxos::ShardId(1) }).unwrap().grant;
         rig.call(Call::Copy { id: 1, left_ms: Some(60_000), grant, ticket }).unwrap();
         rig.write(leased("late", 1)).unwrap();

@@ -4,7 +4,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures_channel::oneshot;
 use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;
@@ -39,12 +38,6 @@ impl Shards for Network {
     fn others(&self) -> Vec<ShardId> {
         (1..SHARDS).map(ShardId).collect()
     }
-
-    fn is_upgraded(&self) -> bool {
-        true
-    }
-
-    fn note_deleted(&self, _: &[u8], _: &[Bytes]) {}
 }
 
 impl Rig {
@@ -89,7 +82,7 @@ impl World<'_> {
             4 => {
                 let Ok(reply) = self.rigs[0].call(revoke(id, "ward")) else { return };
                 let lease = self.living[&id];
-                let finish = async move { steps::finish_revoke(network, &reply, &[]).await };
+                let finish = async move { steps::finish_revoke(network, &reply).await };
                 self.calls.push(finish.map(move |it| it.ok().map(|_| lease)).boxed_local());
             }
             5..11 => match self.rigs[at].write(leased(turn, id)) {

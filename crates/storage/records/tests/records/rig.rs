@@ -189,18 +189,31 @@ impl Rig {
     }
 
     /// Commits a row as some other release would have stored it.
-    pub fn plant(&mut self, key: &'static [u8], head: Vec<u8>) {
-        struct Planter(&'static [u8]);
+    pub fn plant(&mut self, key: &[u8], head: Vec<u8>) {
+        self.plant_all(vec![[key.to_vec(), head, Vec::new()]]);
+    }
+
+    /// Commits the rows in a file of `protocol-12/`. A line has a key, a head and a body, in hex.
+    pub fn plant_old(&mut self, file: &str) {
+        let row = |line: &str| {
+            let mut parts = line.split(' ').map(|it| hex::decode(it).unwrap());
+            [(); 3].map(|()| parts.next().unwrap_or_default())
+        };
+        self.plant_all(file.lines().map(row).collect());
+    }
+
+    fn plant_all(&mut self, rows: Vec<[Vec<u8>; 3]>) {
+        struct Planter(Vec<[Vec<u8>; 3]>);
         impl StateMachine for Planter {
-            fn execute(&self, head: Bytes, tx: &mut store::Transaction) -> store::Result<Bytes> {
-                tx.put(self.0, &head, Bytes::new());
+            fn execute(&self, _: Bytes, tx: &mut store::Transaction) -> store::Result<Bytes> {
+                self.0.iter().for_each(|[key, head, body]| tx.put(key, head, body.clone().into()));
                 Ok(Bytes::new())
             }
         }
         let options = Options::new(ClusterId(1), self.shard, &Tuning::default());
         self.executor =
-            Executor::new(self.reader.clone(), Arc::new(Planter(key)), options, rand::make_rng());
-        self.replies(vec![head.into()]);
+            Executor::new(self.reader.clone(), Arc::new(Planter(rows)), options, rand::make_rng());
+        self.replies(vec![Bytes::new()]);
         self.commit();
         self.lead_again();
     }

@@ -199,8 +199,7 @@ async fn last_slot(shard: &Source, erasures: &[Erasure]) -> Result<Option<Slot>>
     };
     ensure!(
         slot > 0,
-        "the disks were not checked, because a leader runs release 0.2.0. Run `blindlog erase \
-         --status` once all keepers run this one"
+        "the disks were not checked, because the leader names no slot for the erasure"
     );
     Ok(Some(Slot(slot)))
 }

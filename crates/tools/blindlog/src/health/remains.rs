@@ -24,16 +24,10 @@ impl Survey<'_> {
         let Ok(said) = &answer.said else { return Remains::Unknown };
         let is_member = self.nodes.iter().any(|seen| *seen.node == answer.node);
         match (answer.node.role, answer.about(self.shard.id)) {
-            (Role::Keeper, Some(status)) => {
-                // Release 0.2.0 leaves its files of format v8 out of `purged_below`.
-                let is_exact = answer.release().is_some_and(|it| it.protocol >= 13);
-                match keeper::Status::deserialize(status) {
-                    Ok(it) if it.purged_below > slot && (is_exact || it.clear_bytes == 0) => {
-                        Remains::Purged
-                    }
-                    _ => Remains::Held,
-                }
-            }
+            (Role::Keeper, Some(status)) => match keeper::Status::deserialize(status) {
+                Ok(it) if it.purged_below > slot => Remains::Purged,
+                _ => Remains::Held,
+            },
             (Role::Acceptor, Some(status)) => match acceptor::Status::deserialize(status) {
                 Ok(it) if it.purged_below > slot => Remains::Purged,
                 Ok(it) if !is_member && it.disk_bytes == 0 => Remains::NoFolder,

@@ -14,8 +14,13 @@ func TestACompactOfTheSourceWhileItIsFollowedIsCarriedOver(t *testing.T) {
 	from := startEtcd(t)
 	c, ours := startTarget(t, cluster.Options{Shards: 2})
 	oldest := fill(t, from.Client, 100)
+	// requireSameHistory needs an event, and 300 random writes miss one of six patients once in 330 runs.
+	for patient := range 6 {
+		put(t, from.Client, partition(patient)+"name", "ada")
+	}
 	newest := fill(t, from.Client, 300)
-	from.importInto(t, c, "--follow").awaitText(ready)
+	first := from.importInto(t, c, "--follow")
+	first.awaitText(ready)
 	compact(t, from, oldest)
 	from.importInto(t, c, "--yes").awaitEnd(true, opened)
 	for patient := range 6 {
@@ -25,4 +30,5 @@ func TestACompactOfTheSourceWhileItIsFollowedIsCarriedOver(t *testing.T) {
 		})
 		requireSameHistory(t, from.Client, ours, partition(patient), oldest, newest)
 	}
+	first.awaitEnd(false, "taken over")
 }

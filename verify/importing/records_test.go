@@ -157,7 +157,10 @@ func requireSameHistory(t *testing.T, theirs, ours *clientv3.Client, prefix stri
 		watch := client.Watch(bounded(t), prefix, clientv3.WithPrefix(), clientv3.WithRev(oldest+1), clientv3.WithPrevKV())
 		events[side] = eventsUpTo(t, watch, prefix+"last")
 	}
-	if len(events[0]) == 0 || !reflect.DeepEqual(events[0], events[1]) {
+	if len(events[0]) == 0 {
+		t.Fatalf("the test wrote nothing under %q after revision %d", prefix, oldest)
+	}
+	if !reflect.DeepEqual(events[0], events[1]) {
 		t.Fatalf("the events under %q differ; the source has %d, and the target %d", prefix, len(events[0]), len(events[1]))
 	}
 }

@@ -6,17 +6,15 @@ use prost::Message;
 use records::Rejection;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde_json::Value;
 use tonic::Status;
 
+use super::spelling;
 use crate::{errors, grpc};
 
 /// With gRPC's prefix.
 pub const EMPTY_MESSAGE: Bytes = Bytes::from_static(&[0; 5]);
 /// Objects and their members. One can take 700 bytes once decoded, and an operation has up to ten.
 const ITEMS_MAX: usize = 300_000;
-/// A larger float may have been rounded, and would name another lease than was meant.
-const EXACT_BELOW: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
 
 pub struct Method {
     paths: &'static [&'static str],
@@ -126,24 +124,6 @@ pub fn too_large() -> Status {
     errors::rejected(Rejection::RequestTooLarge)
 }
 
-/// etcd's reader takes more spellings than ours: null for a field that is left out, a whole number with
-/// a point or an exponent, and base64 with line breaks. No request has a fraction, or free text.
-fn plainest(json: Value) -> Value {
-    match json {
-        Value::Array(items) => items.into_iter().map(plainest).collect(),
-        Value::Object(fields) => {
-            let given = fields.into_iter().filter(|(_, it)| !it.is_null());
-            given.map(|(name, it)| (name, plainest(it))).collect()
-        }
-        Value::String(text) if text.contains(['\r', '\n']) => text.replace(['\r', '\n'], "").into(),
-        Value::Number(number) => match number.as_f64() {
-            Some(it) if it.fract() == 0.0 && it.abs() < EXACT_BELOW => (it as i64).into(),
-            _ => number.into(),
-        },
-        other => other,
-    }
-}
-
 const fn unary<In: Message + DeserializeOwned, Out: Message + Default + Serialize>(
     paths: &'static [&'static str],
     grpc: &'static str,
@@ -153,8 +133,8 @@ const fn unary<In: Message + DeserializeOwned, Out: Message + Default + Serializ
         grpc,
         is_stream: false,
         encode: |json| {
-            let requests = serde_json::Deserializer::from_slice(json).into_iter();
-            requests.map(|it| Ok(In::deserialize(plainest(it?))?.encode_to_vec())).collect()
+            let requests = spelling::plainest(json)?.into_iter();
+            requests.map(|it| Ok(In::deserialize(it)?.encode_to_vec())).collect()
         },
         decode: |message, json| {
             serde_json::to_writer(json, &grpc::decode::<Out>(message)?)
@@ -187,7 +167,50 @@ mod tests {
             read(r#"{"limit": 9007199254740993}"#),
             read(r#"{"limit": "9007199254740993"}"#)
         );
-        assert_eq!(read(r#"{"limit": 9007199254740993.0}"#), None);
         assert_eq!(read(r#"{"limit": 1.5}"#), None);
+    }
+
+    fn read<T: Message + Default>(path: &str, json: &str) -> Result<T, Status> {
+        Ok(T::decode(Method::at(path).unwrap().requests(json.as_bytes())?.slice(5..)).unwrap())
+    }
+
+    #[test]
+    fn a_number_is_read_exactly_or_refused() {
+        let id = |number: &str| {
+            let json = format!(r#"{{"note": "\\\"1.5\\\\", "other": 0.5, "ID": {number}}}"#);
+            read::<LeaseGrantRequest>("/v3/lease/grant", &json).ok().map(|it| it.id)
+        };
+        let large = (1_810_000_000_000_000..).take(500).chain(((1 << 53) - 500..).take(1000));
+        for number in large.chain([i64::MIN, -1, i64::MAX]) {
+            for spelling in ["", ".0", ".000E0", "00e-2"].map(|it| format!("{number}{it}")) {
+                assert_eq!(id(&spelling), Some(number), "{spelling}");
+            }
+        }
+        for (spelling, number) in [("-0", 0), ("0.0e99999999999", 0), ("0.012e+3", 12)] {
+            assert_eq!(id(spelling), Some(number), "{spelling}");
+        }
+        let inexact = ["1.0000000000000000001", "9007199254740992.5", "1e-400", "1e-99999999999"];
+        let too_large = ["9223372036854775808", "-9223372036854775809.0", "1e19", "1e99999999999"];
+        let malformed = ["01.0", "1.", "1e", "-", "1.0.0", "1-1", "-.0", r#""6\n0""#];
+        for spelling in [&inexact[..], &too_large, &malformed].concat() {
+            assert_eq!(id(spelling), None, "{spelling}");
+        }
+    }
+
+    #[test]
+    fn a_field_that_is_given_twice_is_refused() {
+        let compare = r#""compare": [{"key": "YQ==", "target": "VERSION", "version": 7}]"#;
+        let txn = |fields: &str| read::<TxnRequest>("/v3/kv/txn", &format!("{{{fields}}}"));
+        assert_eq!(txn(&format!(r#"{compare}, "failure": null"#)).unwrap().compare.len(), 1);
+        for fields in [
+            &format!(r#"{compare}, "compare": []"#)[..],
+            &format!(r#"{compare}, "compare": null"#),
+            &format!(r#"{compare}, "comp\u0061re": []"#),
+            r#""compare": [{"version": 1, "mod_revision": 2}]"#,
+            r#""success": [{"request_put": {"key": "YQ==", "key": "Yg=="}}]"#,
+            r#""success": [{"request_put": {}, "requestPut": {}}]"#,
+        ] {
+            assert!(txn(fields).err().unwrap().message().contains("duplicate field"), "{fields}");
+        }
     }
 }

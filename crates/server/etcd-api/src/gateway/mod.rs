@@ -7,6 +7,7 @@ pub mod http1;
 pub mod http2;
 pub mod methods;
 mod pipe;
+mod spelling;
 
 use std::sync::Arc;
 

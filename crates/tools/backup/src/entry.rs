@@ -66,6 +66,9 @@ pub struct Entry {
     pub(crate) reached: Option<(Time, Uptime)>,
     /// As of that same moment.
     pub(crate) keepers_ages: Ages,
+    /// Whether a [moment common to all shards](crate::common_moment) has all that its run promised.
+    /// Release 0.3.0 did not wait for that.
+    pub(crate) is_end_common: bool,
 }
 
 /// Begins with a full copy, and needs nothing that is older.
@@ -323,6 +326,18 @@ impl Entry {
     /// Whether the newest generation can restore all that was acknowledged before `time`.
     pub(crate) fn has_reached(&self, time: Time) -> bool {
         self.is_generation_whole() && self.covers(time)
+    }
+
+    /// Whether all that it has is one moment of the cluster: no change is dated after its end, so
+    /// whatever was acknowledged before any of them was sent is there too.
+    pub(crate) fn is_level(&self) -> bool {
+        self.shards.len() == 1 || self.shards.iter().all(|it| self.covers(it.dated))
+    }
+
+    /// The first whole second after all that it has.
+    pub(crate) fn next_whole_second(&self) -> Time {
+        let latest = self.shards.iter().map(|it| it.dated).chain(self.spans.end()).max();
+        self.setbacks.whole_second(latest.unwrap_or_default()) + Duration::from_secs(1)
     }
 
     /// Whether it restores that time, if only by an earlier generation.

@@ -18,6 +18,7 @@
 mod archive;
 mod chain;
 mod clock;
+mod common_moment;
 mod configuration;
 mod deletions;
 mod entry;
@@ -43,6 +44,7 @@ mod verify;
 mod writer;
 
 pub use archive::Archive;
+pub use common_moment::Moved;
 pub use entry::{Entry, Spans};
 pub use owners::Owners;
 pub use pack::Row;

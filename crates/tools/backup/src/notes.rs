@@ -69,7 +69,7 @@ impl Plan {
     /// Refuses to take the backup's end for the latest, if the destination has heard of a later one.
     pub async fn check_end(&self) -> Result<()> {
         let shards =
-            self.destination.iter().flat_map(|it| &it.shards).filter(|_| self.limit.is_none());
+            self.destination.iter().flat_map(|it| &it.shards).filter(|_| !self.is_time_given);
         let question = BackupNote { backup_id: self.newest.backup_id(), ..Default::default() };
         let notes = try_join_all(shards.map(|it| it.note_backup(question))).await?;
         // A writer may have gone on since the plan was made.

@@ -30,6 +30,8 @@ pub struct Plan {
     pub time: Time,
     /// Changes that are dated later are left out.
     pub(crate) limit: Option<Time>,
+    /// Whether the operator named the time.
+    pub(crate) is_time_given: bool,
     pub(crate) shards: Vec<ShardPlan>,
     /// To the backup's end, which a given time does not depend on.
     pub damage: Option<anyhow::Error>,
@@ -59,20 +61,7 @@ impl Plan {
         ensure!(at.is_none() || spans.contains(time), "{place} cannot restore {time}. {spans}");
         let at = at.map(|it| newest.setbacks.date_of(it, now));
 
-        let times = Vec::from_iter(newest.shards.iter().map(|it| at.unwrap_or(it.through)));
-        let tops = times.iter().enumerate().map(async |(shard, &time)| {
-            match newest.shards[shard].base.is_some_and(|it| at.is_none() && it.end.time <= time) {
-                true => Ok(newest.clone()),
-                false => {
-                    archive.first_with(&newest, |it| has_all_of(&it.shards[shard], time)).await
-                }
-            }
-        });
-        let tops = try_join_all(tops).await?;
-        let mut shards = gather(&archive, newest.oldest(), &tops, &times).await?;
-        if let Some(at) = at {
-            shards.iter_mut().for_each(|it| it.leave_out_changes_after(at));
-        }
+        let shards = shard_plans(&archive, &newest, at).await?;
         Ok(Self {
             erasures: archive.erasures(&newest).await?,
             erasures_due: lost_head.map_or(0, |it| it.erasures.unwrap_or(1)),
@@ -82,6 +71,7 @@ impl Plan {
             cluster: ClusterId(newest.cluster),
             time,
             limit: at,
+            is_time_given: at.is_some(),
             shards,
             newest,
         })
@@ -100,7 +90,7 @@ impl Plan {
         say: Say,
     ) -> Result<Option<T>> {
         match read {
-            Err(error) if is_damage(&error) && self.limit.is_some() => {
+            Err(error) if is_damage(&error) && self.is_time_given => {
                 say(format!("Going on without {what}, since {error}."));
                 Ok(None)
             }
@@ -124,6 +114,27 @@ impl ShardPlan {
     }
 }
 
+/// `at` is a date.
+pub async fn shard_plans(
+    archive: &Archive,
+    newest: &Entry,
+    at: Option<Time>,
+) -> Result<Vec<ShardPlan>> {
+    let times = Vec::from_iter(newest.shards.iter().map(|it| at.unwrap_or(it.through)));
+    let tops = times.iter().enumerate().map(async |(shard, &time)| {
+        match newest.shards[shard].base.is_some_and(|it| at.is_none() && it.end.time <= time) {
+            true => Ok(newest.clone()),
+            false => archive.first_with(newest, |it| has_all_of(&it.shards[shard], time)).await,
+        }
+    });
+    let tops = try_join_all(tops).await?;
+    let mut shards = gather(archive, newest.oldest(), &tops, &times).await?;
+    if let Some(at) = at {
+        shards.iter_mut().for_each(|it| it.leave_out_changes_after(at));
+    }
+    Ok(shards)
+}
+
 /// A given time does not depend on what came after it, so only then may the end be damaged.
 async fn end(archive: &Archive, at: Option<Time>) -> Result<End> {
     loop {
@@ -141,7 +152,7 @@ async fn end(archive: &Archive, at: Option<Time>) -> Result<End> {
 }
 
 /// In a run that catches up on a day, the changes pass each time long before `through` does.
-fn has_all_of(shard: &Progress, time: Time) -> bool {
+pub fn has_all_of(shard: &Progress, time: Time) -> bool {
     let serves = |it: Base| it.end.time <= time && it.end.revision <= shard.revision;
     shard.through >= time || shard.dated > time && shard.base.is_some_and(serves)
 }

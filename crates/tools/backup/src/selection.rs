@@ -20,7 +20,7 @@ use crate::pack::{Contents, Pack, Row};
 use crate::plan::ShardPlan;
 use crate::{Plan, Time, spawn};
 
-const INDEXES_AT_ONCE: usize = 32;
+pub const INDEXES_AT_ONCE: usize = 32;
 pub const PACKS_AT_ONCE: usize = 16;
 
 /// Stands for a key or a value in memory.

@@ -40,6 +40,11 @@ impl Setbacks {
         date - self.lead()
     }
 
+    /// The date at which the clocks began the second of a `date` since the last setback.
+    pub fn whole_second(&self, date: Time) -> Time {
+        date - self.shown(date).past_whole_second()
+    }
+
     /// For a time that cannot be restored, the earlier of its two dates.
     pub fn date_of(&self, time: Time, now: Time) -> Time {
         let last = (0..=self.0.len()).rfind(|&count| self.first_time_after(count, now) <= time);

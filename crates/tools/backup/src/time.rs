@@ -25,6 +25,10 @@ impl Time {
         Duration::from_millis(self.0.saturating_sub(earlier.0))
     }
 
+    pub(crate) fn past_whole_second(self) -> Duration {
+        Duration::from_millis(self.0 % 1000)
+    }
+
     pub(crate) fn next(self) -> Self {
         Self(self.0 + 1)
     }

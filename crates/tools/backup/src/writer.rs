@@ -440,7 +440,20 @@ impl Writer {
         let has_reached = |draft: &Entry, time| {
             if follows { draft.covers(time) } else { draft.has_reached(time) }
         };
-        while !goal.is_some_and(|goal| has_reached(&self.draft, goal)) {
+        // With shards, it then goes on until a moment that is common to them has all of that.
+        let mut second = None;
+        self.draft.is_end_common = true;
+        loop {
+            if goal.is_some_and(|goal| has_reached(&self.draft, goal)) {
+                let second = *second.get_or_insert_with(|| self.draft.next_whole_second());
+                if self.draft.is_level() || self.draft.covers(second) {
+                    break;
+                }
+                if second > self.clock.now() + DATE_ERROR_MAX {
+                    self.draft.is_end_common = false;
+                    break;
+                }
+            }
             tokio::select! {
                 Some((shard, step)) = taken.recv() => {
                     match step {
@@ -477,10 +490,16 @@ impl Writer {
                     return if is_behind { Ok(Turn::Behind(shard)) } else { Err(error) };
                 }
                 () = &mut stopping => match follows && self.draft.covers(Time::default()) || self.draft.has_reached(self.began) {
-                    true => goal = Some(self.clock.tick().next()),
+                    true => (goal, second) = (Some(self.clock.tick().next()), None),
                     false => return Ok(Turn::Interrupted),
                 },
-                () = &mut stopped => return Ok(Turn::Interrupted),
+                () = &mut stopped => match second {
+                    None => return Ok(Turn::Interrupted),
+                    Some(_) => {
+                        self.draft.is_end_common = false;
+                        break;
+                    }
+                },
             }
         }
         drop((followers, check));

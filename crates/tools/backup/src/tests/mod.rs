@@ -12,7 +12,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use transfer::{Erasure, Erasures};
 
 use crate::key::Key;
-use crate::{Archive, Place, Plan, Time, verify};
+use crate::{Archive, Moved, Place, Plan, Time, verify};
 use world::{Records, World};
 
 fn archive_in(store: Arc<dyn ObjectStore>) -> Archive {
@@ -85,6 +85,54 @@ async fn every_time_is_restored_exactly_or_refused() {
         }
     }
     assert!(exact > 2000 && refused > 2000 && pruned > 10, "{exact}, {refused}, {pruned}");
+}
+
+#[tokio::test]
+async fn shards_are_restored_as_they_were_at_one_moment() {
+    let (mut common, mut mended) = ([0; 2], [0; 2]);
+    for seed in (0..240).filter(|it| it % 3 > 0) {
+        let mut world = World::new(archive_in(Arc::new(InMemory::new())), seed).await;
+        (world.has_real_dates, world.draft.is_end_common) = (true, true);
+        for _ in 0..300 {
+            world.step().await;
+        }
+        world.commit().await;
+        let moments = Vec::from_iter((1..=world.now.0).step_by(40).map(Time));
+        let states = Vec::from_iter(
+            moments
+                .iter()
+                .map(|&time| expected(&world, world.draft.shards.iter().map(|_| time), "").0),
+        );
+        let times =
+            (0..world.now.0).step_by(170).map(Time).filter(|&it| world.draft.spans.contains(it));
+        for at in times.map(Some).chain(world.draft.spans.end().map(|_| None)) {
+            let prefix = Bytes::from(["", "1/"][at.map_or(seed, |it| it.0 / 170) as usize % 2]);
+            let is_a_moment = async |plan: &Plan| {
+                let rows = plan.records(&prefix).try_concat().await.unwrap();
+                let found = Records::from_iter(rows.into_iter().map(|it| (it.key.clone(), it)));
+                let recent = moments.iter().zip(&states).filter(|it| it.0.0 + 1040 > plan.time.0);
+                recent
+                    .map(|it| it.1.iter().filter(|it| it.0.starts_with(&prefix)))
+                    .any(|it| it.eq(&found))
+            };
+            let mut plan = Plan::make(world.archive.clone(), at).await.unwrap();
+            let (was_a_moment, asked) = (is_a_moment(&plan).await, plan.time);
+            if plan.move_to_common_moment(&prefix).await.unwrap() == Moved::Impossible {
+                assert!(!world.draft.spans.contains(Time(asked.0 / 1000 * 1000)), "seed {seed}");
+                continue;
+            }
+            assert!(
+                is_a_moment(&plan).await && plan.time.0 + 1000 > asked.0,
+                "seed {seed}, {at:?}"
+            );
+            common[usize::from(at.is_some())] += 1;
+            mended[usize::from(at.is_some())] += usize::from(!was_a_moment);
+        }
+    }
+    assert!(
+        common.iter().all(|&it| it > 50) && mended.iter().all(|&it| it > 10),
+        "{common:?}, {mended:?}"
+    );
 }
 
 #[tokio::test]

@@ -18,6 +18,8 @@ pub struct World {
     pub archive: Archive,
     pub draft: Entry,
     pub now: Time,
+    /// Steps then take 40 ms, and changes are dated as a follower does it, not exactly.
+    pub has_real_dates: bool,
     /// Each shard's changes, with their times.
     logs: Vec<Vec<(Time, KeyValue)>>,
     /// The range that each shard is deleting in pieces.
@@ -33,7 +35,16 @@ impl World {
         let (draft, logs) = (Entry::first(7, vec![1; shards]), vec![Vec::new(); shards]);
         let (deleting, pages, rng) =
             (vec![None; shards], vec![0; shards], StdRng::seed_from_u64(seed));
-        let mut world = Self { archive, draft, now: Time(1), logs, deleting, pages, rng };
+        let mut world = Self {
+            archive,
+            draft,
+            now: Time(1),
+            has_real_dates: false,
+            logs,
+            deleting,
+            pages,
+            rng,
+        };
         world.commit().await;
         world
     }
@@ -55,7 +66,7 @@ impl World {
     }
 
     pub async fn step(&mut self) {
-        self.now = self.now.next();
+        self.now = Time(self.now.0 + if self.has_real_dates { 40 } else { 1 });
         let shard = self.rng.random_range(0..self.logs.len());
         match self.rng.random_range(0..100) {
             0..24 => self.transact(shard),
@@ -68,7 +79,7 @@ impl World {
                 self.draft = self.archive.newest().await.unwrap();
                 self.draft.move_on();
             }
-            95..98 => {
+            95..98 if !self.has_real_dates || self.rng.random_ratio(1, 8) => {
                 self.commit().await;
                 let revision = self.moment(shard).revision;
                 self.draft.skip_to(shard, revision, revision - self.now.0 as i64 % 4);
@@ -79,6 +90,7 @@ impl World {
                 self.draft.begin_generation();
                 self.commit().await;
             }
+            95..98 => {}
             _ => {
                 self.draft.forget_before(Time(self.rng.random_range(0..self.now.0)));
                 self.commit().await;
@@ -159,7 +171,11 @@ impl World {
         let after = self.draft.shards[shard].revision;
         let wanted = after + 1..=after + self.rng.random_range(1..8);
         let changes = self.logs[shard].iter().filter(|it| wanted.contains(&it.1.mod_revision));
-        let rows = Vec::from_iter(changes.map(|(time, change)| Row::new(change.clone(), *time)));
+        let date = |written: Time| match self.has_real_dates {
+            true => self.now.min(Time((written.0 / 1000 + 1) * 1000)),
+            false => written,
+        };
+        let rows = Vec::from_iter(changes.map(|(time, it)| Row::new(it.clone(), date(*time))));
         if let Some(last) =
             rows.last().map(|it| Moment { time: it.dated, revision: it.mod_revision })
         {

@@ -4,7 +4,8 @@ use std::io::{IsTerminal, stdin};
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use backup::{Archive, Owners, Place, Plan, Reversal, Time};
+use backup::{Archive, Moved, Owners, Place, Plan, Reversal, Time};
+use bytes::Bytes;
 use clap::builder::NonEmptyStringValueParser;
 use config::Cluster;
 
@@ -28,6 +29,10 @@ pub struct Args {
     /// The time to go back to, such as 2027-01-08T14:30:00Z [default: the backup's end]
     #[arg(long, value_name = "TIME")]
     at: Option<Time>,
+    /// Take all that the backup has of each shard, beyond the last moment that is common to them. A
+    /// write may then come without an earlier one to another shard, such as its index entry
+    #[arg(long, conflicts_with = "at")]
+    all_writes: bool,
     /// Make only the keys that begin with this what they were, such as patient/7/
     #[arg(long, value_parser = NonEmptyStringValueParser::new())]
     prefix: Option<String>,
@@ -59,8 +64,11 @@ pub async fn run(args: Args) -> Result<()> {
     if args.at.is_some() {
         say(format!("The backup ends at {}.", plan.end()));
     }
-    let [erased, partly] =
-        plan.erased_around(args.prefix.as_deref().unwrap_or_default().as_bytes());
+    let under = Bytes::from(args.prefix.clone().unwrap_or_default());
+    if !args.all_writes && !plan.is_in_one_shard(&under, &cluster) {
+        move_to_common_moment(&mut plan, &under, args.at).await?;
+    }
+    let [erased, partly] = plan.erased_around(&under);
     match Vec::from_iter(erased).as_slice() {
         [] => {}
         [one] => {
@@ -138,6 +146,24 @@ pub async fn run(args: Args) -> Result<()> {
             "Lease {id:x} had ended before the backup learned its TTL. Its records now stay until \
              `etcdctl lease revoke {id:x}`."
         ));
+    }
+    Ok(())
+}
+
+async fn move_to_common_moment(plan: &mut Plan, prefix: &Bytes, at: Option<Time>) -> Result<()> {
+    match plan.move_to_common_moment(prefix).await? {
+        Moved::Back { changes: 0 } => {}
+        Moved::Back { changes } => say(format!(
+            "Going back to {}, the last moment that is common to all shards. That leaves out {}{}.",
+            plan.time,
+            counted(changes, "later change"),
+            at.map_or(", which --all-writes takes too".into(), |at| format!(" up to {at}"))
+        )),
+        Moved::Impossible => say(format!(
+            "The shards' moments may differ around {}, so a write may come without an earlier one to \
+             another shard. An --at of a whole second is common to them.",
+            plan.time
+        )),
     }
     Ok(())
 }

@@ -58,7 +58,8 @@ fn encode_chunk(
     mut budget: Budget,
 ) -> Result<Bytes, Failure> {
     let bytes_max = budget.response_bytes;
-    let reading = Reading { view, counters, budget: &mut budget, sort_bytes: 0 };
+    let uncounted = &Default::default();
+    let reading = Reading { view, counters, uncounted, budget: &mut budget, sort_bytes: 0 };
     let (revision, readable) = reading.state_for(range)?;
     let counter = Counter::new(&readable, &counters, revision);
     let mut rows = counter.rows(range.key.clone(), open_end(&range.range_end));

@@ -397,7 +397,8 @@ pub fn read_until_cancelled(
     let view = &Metered { view, meter };
     request.check_branches(view)?;
     let (counters, sort_bytes) = (Counters::for_client(view)?, budget.response_bytes);
-    let mut reading = Reading { view, counters, budget: &mut budget, sort_bytes };
+    let uncounted = &Default::default();
+    let mut reading = Reading { view, counters, uncounted, budget: &mut budget, sort_bytes };
     meter.gathering(|| match request {
         Request::Range(range) => reading.range(range),
         Request::Txn(txn) if request.is_read_only() => Ok(reading.txn(txn)?.encode_to_vec().into()),
@@ -417,8 +418,16 @@ pub fn read_part(
     let view = &Metered { view, meter: &Meter::new(budget.keys, progress) };
     request.check_branches(view)?;
     let counters = Counters::for_client(view)?;
-    view.meter
-        .gathering(|| Reading { view, counters, budget: &mut budget, sort_bytes: 0 }.part(range))
+    view.meter.gathering(|| {
+        Reading {
+            view,
+            counters,
+            uncounted: &Default::default(),
+            budget: &mut budget,
+            sort_bytes: 0,
+        }
+        .part(range)
+    })
 }
 
 /// The revision of the last change in `view`.

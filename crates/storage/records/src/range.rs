@@ -8,7 +8,7 @@ use etcd_proto::{DeleteRangeResponse, KeyValue, RangeRequest, RangeResponse};
 use store::View;
 
 use crate::choice::{Choice, limit, needs_values};
-use crate::counts::Counter;
+use crate::counts::{Counter, Uncounted};
 use crate::response::{self, KVS, PREV_KVS, header, key_value, record_bytes};
 use crate::rows::{Counters, Latest, Record, open_end, successor};
 use crate::stalled::Readable;
@@ -36,6 +36,7 @@ pub struct Budget {
 pub struct Reading<'a, V> {
     pub view: &'a V,
     pub counters: Counters,
+    pub uncounted: &'a Uncounted,
     pub budget: &'a mut Budget,
     /// For the values that one range is sorted by: all that the request had for its response.
     pub sort_bytes: usize,
@@ -127,7 +128,7 @@ impl<V: View> Reading<'_, V> {
             return Ok(found);
         }
 
-        let counter = Counter::new(&view, &self.counters, revision);
+        let counter = Counter::new(&view, &self.counters, revision).sharing(self.uncounted);
         let (mut from, to) = (request.key.clone(), open_end(&request.range_end));
         if request.count_only {
             return Ok(Found { count: counter.count(from, to)?, admitted: 0 });

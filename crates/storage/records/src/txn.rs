@@ -117,12 +117,13 @@ impl<V: View> Reading<'_, V> {
         {
             return Ok(false);
         }
-        let mut is_empty = true;
+        let (mut is_empty, uncounted) = (true, self.uncounted);
         let (counters, key, range_end) =
             (self.counters, compare.key.clone(), compare.range_end.clone());
         let range = RangeRequest { key, range_end, ..Default::default() };
         let view = Readable::by(&range, self.view, &counters)?;
-        for found in present_records(&view, &counters, &compare.key, &compare.range_end) {
+        for found in present_records(&view, &counters, uncounted, &compare.key, &compare.range_end)
+        {
             is_empty = false;
             if !self.holds_for(compare, &found?.2)? {
                 return Ok(false);

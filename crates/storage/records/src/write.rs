@@ -9,7 +9,7 @@ use etcd_proto::{PutRequest, PutResponse, RangeRequest, TxnRequest};
 use store::{KEY_WORK, Payload, Transaction};
 
 use crate::clock::Clock;
-use crate::counts::present_records;
+use crate::counts::{Uncounted, present_records};
 use crate::range::{Budget, Reading};
 use crate::response::{Response, TxnResponse, header};
 use crate::rows::{Counters, Facts, KEY_BYTES_MAX, Latest, Stamp, VERSION_BYTES};
@@ -30,6 +30,7 @@ pub struct Writing<'a> {
     pub counters: Counters,
     /// For the next change.
     stamp: Stamp,
+    uncounted: Uncounted,
     budget: Budget,
     sort_bytes: usize,
     history_age: Duration,
@@ -54,6 +55,7 @@ impl<'a> Writing<'a> {
             before: counters,
             counters,
             stamp,
+            uncounted: Uncounted::default(),
             budget,
             sort_bytes: response_bytes,
             history_age,
@@ -121,7 +123,13 @@ impl<'a> Writing<'a> {
         let mut key_bytes = 0;
         let meter = self.tx.meter();
         let (spent_before, mut excused) = (meter.spent(), 0);
-        for found in present_records(self.tx, &self.counters, &delete.key, &delete.range_end) {
+        for found in present_records(
+            self.tx,
+            &self.counters,
+            &self.uncounted,
+            &delete.key,
+            &delete.range_end,
+        ) {
             let (key, latest, record) = found?;
             // Each key is written twice. Giving up now spares the work of finding that out.
             key_bytes += key.len();
@@ -186,7 +194,13 @@ impl<'a> Writing<'a> {
 
     fn reading(&mut self) -> Reading<'_, Transaction> {
         let (counters, sort_bytes) = (self.counters, self.sort_bytes);
-        Reading { view: self.tx, counters, budget: &mut self.budget, sort_bytes }
+        Reading {
+            view: self.tx,
+            counters,
+            uncounted: &self.uncounted,
+            budget: &mut self.budget,
+            sort_bytes,
+        }
     }
 
     fn exists(&self, key: &[u8]) -> Result<bool, Failure> {

@@ -10,10 +10,10 @@ use bytes::Bytes;
 use parking_lot::MutexGuard;
 use store::{Error, KEY_WORK, View};
 
-use super::Counts;
 use super::buckets::{BUCKETS_AT_ONCE, Buckets, Stretch, ends_by};
+use super::{Counts, Uncounted};
 use crate::erasure::Queue;
-use crate::rows::{Counters, Latest, Stamp, Version, successor};
+use crate::rows::{Counters, Latest, successor};
 
 /// Adding a bucket costs about this much at the newest revision, and a key's work at a past one.
 const BUCKET_WORK: u64 = KEY_WORK / 32;
@@ -22,6 +22,7 @@ pub struct Counter<'a, V> {
     view: &'a V,
     counters: &'a Counters,
     revision: i64,
+    uncounted: Option<&'a Uncounted>,
 }
 
 /// The counts, as one view may use them at one revision.
@@ -48,7 +49,12 @@ pub struct Rows<'a, V> {
 impl<'a, V: View> Counter<'a, V> {
     /// `revision` must be one that `view` can show.
     pub fn new(view: &'a V, counters: &'a Counters, revision: i64) -> Self {
-        Self { view, counters, revision }
+        Self { view, counters, revision, uncounted: None }
+    }
+
+    /// For one of a request's many ranges.
+    pub fn sharing(self, uncounted: &'a Uncounted) -> Self {
+        Self { uncounted: Some(uncounted), ..self }
     }
 
     pub fn count(&self, from: Bytes, to: Option<&[u8]>) -> Result<i64, Error> {
@@ -128,22 +134,11 @@ impl<'a, V: View> Counter<'a, V> {
     fn gains_after(
         &self,
         committed: i64,
-        from: &[u8],
+        from: &Bytes,
         to: Option<&[u8]>,
     ) -> Result<Vec<(Bytes, i64)>, Error> {
-        let mut gains = Vec::new();
-        if committed < self.revision {
-            for found in Version::scan(self.view, Stamp { revision: committed + 1, change: 0 }) {
-                let (stamp, _, version) = found?;
-                if stamp.revision > self.revision {
-                    break;
-                }
-                if *version.key >= *from && to.is_none_or(|to| *version.key < *to) {
-                    gains.push((version.key.clone(), version.gain()));
-                }
-            }
-        }
-        Ok(gains)
+        let revisions = committed + 1..=self.revision;
+        self.uncounted.unwrap_or(&Uncounted::default()).gains(self.view, revisions, from, to)
     }
 
     /// The next keys from `from` on that may have records, with an end if that is before `to`.

@@ -12,6 +12,7 @@ mod inserts;
 mod present;
 mod recount;
 mod timeline;
+mod uncounted;
 
 use std::any::Any;
 use std::collections::BTreeMap;
@@ -29,6 +30,7 @@ pub use counter::Counter;
 use inserts::InsertRuns;
 pub use present::present_records;
 use recount::{Due, Recount, recount};
+pub use uncounted::Uncounted;
 
 /// Opens what is saved. Anything else is ignored, and counted again.
 const FORMAT: u8 = 1;

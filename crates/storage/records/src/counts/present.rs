@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use store::{Error, View};
 
-use super::Counter;
+use super::{Counter, Uncounted};
 use crate::rows::{Counters, Latest, Record, open_end, successor};
 
 /// The counts are asked for the next record only after so many deleted keys in a row, since a
@@ -14,6 +14,7 @@ const DELETED_BEFORE_SKIP: usize = 512;
 pub fn present_records<'a>(
     view: &'a impl View,
     counters: &'a Counters,
+    uncounted: &'a Uncounted,
     key: &Bytes,
     range_end: &'a [u8],
 ) -> impl Iterator<Item = Result<(Bytes, Latest, Record), Error>> {
@@ -26,7 +27,7 @@ pub fn present_records<'a>(
             }
             deleted += 1;
             if deleted == DELETED_BEFORE_SKIP {
-                let counter = Counter::new(view, counters, counters.revision);
+                let counter = Counter::new(view, counters, counters.revision).sharing(uncounted);
                 let Some(from) = counter.skip_empty(successor(&key), open_end(range_end))? else {
                     break;
                 };

@@ -96,7 +96,8 @@ pub fn repeat(
     };
     let mut budget = Budget { keys: usize::MAX, response_bytes };
     let counters = Counters::load(tx)?;
-    let mut reading = Reading { view: tx, counters, budget: &mut budget, sort_bytes: 0 };
+    let uncounted = &Default::default();
+    let mut reading = Reading { view: tx, counters, uncounted, budget: &mut budget, sort_bytes: 0 };
     let mut changes = Changes::new();
     let restored = rewrite(id, response.clone(), &mut |stub| {
         let (key, record) =

@@ -436,3 +436,26 @@ fn a_transaction_that_puts_first_passes_over_deleted_keys() {
     let Some(etcd_proto::response_op::Response::ResponseRange(found)) = found else { panic!() };
     assert_eq!(Vec::from_iter(found.kvs.into_iter().map(|it| it.key)), ["00700a", "09000a"]);
 }
+
+/// Each range holds only deleted keys and one of the puts, and the last covers all of the puts.
+#[test]
+fn the_reads_and_deletes_of_a_transaction_do_not_each_reread_its_puts() {
+    use etcd_proto::response_op::Response;
+    let mut rig = loaded(options(8), |n| n);
+    rig.write_all([delete("\0", "\0")]);
+    let bound = |number: i64| format!("{:05}", 20 * number);
+    let read = |from, to, count_only| {
+        let (key, range_end) = (bytes(bound(from)), bytes(bound(to)));
+        Request::Range(RangeRequest { key, range_end, count_only, ..Default::default() })
+    };
+    let puts = (0..1200).map(|n| put(bound(n) + "a", ""));
+    let reads = (0..1200).map(|n| read(n, n + 1, n % 2 == 0));
+    let last = [put("00000b", ""), delete("30000", "40000"), read(0, 1200, true)];
+    let reply = rig.write(txn(puts.chain(reads).chain(last))).unwrap();
+    let responses = etcd_proto::TxnResponse::decode(reply).unwrap().responses.into_iter();
+    let counts = Vec::from_iter(responses.filter_map(|it| match it.response {
+        Some(Response::ResponseRange(range)) => Some(range.count),
+        _ => None,
+    }));
+    assert_eq!(counts, [vec![1; 1200], vec![1201]].concat());
+}

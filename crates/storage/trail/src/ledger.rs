@@ -118,6 +118,11 @@ impl Retention {
         Self { age: tuning.audit_age, bytes: tuning.audit_bytes.unwrap_or(floor), grows }
     }
 
+    /// What the trail may take in a shard with so many live bytes.
+    pub fn room(&self, live_bytes: u64) -> u64 {
+        self.bytes.max(if self.grows { live_bytes / 4 } else { 0 })
+    }
+
     /// Keeps all that either keeps.
     pub fn or(self, other: Self) -> Self {
         let grows = self.grows || other.grows;
@@ -291,7 +296,7 @@ impl Ledger {
         let (before, retention) = (Extent::of(tx.get_uncharged(EXTENT)?)?, (self.retention)());
         let served_ms = self.served_ms(&before, tx);
         let age = |since_ms: u64| Duration::from_millis(served_ms.saturating_sub(since_ms));
-        let bytes_max = retention.bytes.max(if retention.grows { tx.live_bytes() / 4 } else { 0 });
+        let bytes_max = retention.room(tx.live_bytes());
         let (mut trail, mut steps) = (Shrinking::new(tx, before), 0);
         while trail.extent.first < trail.extent.end && steps < DROPPED_AT_ONCE {
             let row = trail.tx.get_uncharged(&row_key(APPEND, trail.extent.first))?;

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use config::{Cluster, Node};
-use etcd_proto::TrailRequest;
+use etcd_proto::cluster_client::ClusterClient;
 use etcd_proto::trail_client::TrailClient;
+use etcd_proto::{Member, MemberListRequest, TrailRequest};
 use futures_util::future::join_all;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{Stream, StreamExt, TryStreamExt};
@@ -33,26 +34,42 @@ pub async fn flush_trail(cluster: &Cluster, say: fn(String)) {
 /// Comes just before the commit that shuts `keeper` out. It may be dead or stolen, so the wait is bounded.
 pub async fn flush_trail_of_leaver(cluster: &Cluster, keeper: &Node, say: fn(String)) {
     if timeout(LEAVER_PATIENCE, flush(cluster, keeper, true, say)).await.is_err() {
-        say_what_is_missing(keeper, "it did not store them in time", say);
+        say_what_is_missing(&keeper.name, "it did not store them in time", say);
     }
 }
 
 async fn flush(cluster: &Cluster, keeper: &Node, is_leaving: bool, say: fn(String)) {
-    let request = TrailRequest { is_leaving, ..TrailRequest::default() };
-    let call = async |channel| TrailClient::new(channel).flush(request).await;
-    let asked = async {
-        Endpoints::new(keeper.client.as_slice(), Some(&Tls::of(cluster)))?.call_once(call).await
-    };
-    if let Err(error) = asked.await {
-        say_what_is_missing(keeper, &format!("{error:#}"), say);
+    let tls = Tls::of(cluster);
+    if let Err(error) = flush_at(keeper.client.as_slice(), Some(&tls), is_leaving).await {
+        say_what_is_missing(&keeper.name, &format!("{error:#}"), say);
     }
 }
 
-fn say_what_is_missing(keeper: &Node, why: &str, say: fn(String)) {
-    say(format!("The latest calls to {} may be missing from the audit trail: {why}.", keeper.name));
+async fn flush_at(address: &[String], tls: Option<&Tls>, is_leaving: bool) -> Result<()> {
+    let request = TrailRequest { is_leaving, ..TrailRequest::default() };
+    let call = async |channel| TrailClient::new(channel).flush(request).await;
+    Endpoints::new(address, tls)?.call_once(call).await.map(drop)
+}
+
+fn say_what_is_missing(keeper: &str, why: &str, say: fn(String)) {
+    say(format!("The latest calls to {keeper} may be missing from the audit trail: {why}."));
 }
 
 impl Source {
+    /// Like [`flush_trail`], at each keeper that the source lists, whichever endpoints were given.
+    pub async fn flush_trail(&self, tls: Option<&Tls>, say: fn(String)) -> Result<()> {
+        let list =
+            async |channel| ClusterClient::new(channel).member_list(MemberListRequest {}).await;
+        let flush = async |keeper: Member| {
+            if let Err(error) = flush_at(&keeper.client_ur_ls, tls, false).await {
+                say_what_is_missing(&keeper.name, &format!("{error:#}"), say);
+            }
+        };
+        join_all(self.endpoints.call(list).await?.into_inner().members.into_iter().map(flush))
+            .await;
+        Ok(())
+    }
+
     /// Those of `pages` that are kept now, in order.
     pub fn copy_trail(&self, pages: Range<u64>) -> BoxStream<'static, Result<Vec<Copied>>> {
         let source = self.clone();

@@ -10,6 +10,7 @@ mod opening;
 mod progress;
 mod shards;
 mod switch_over;
+mod trail;
 
 use std::path::{Path, PathBuf};
 
@@ -42,6 +43,9 @@ pub struct Args {
     /// Copy keys that have a lease as ordinary keys, which never expire after the switch-over
     #[arg(long)]
     drop_leases: bool,
+    /// Leave a blindlog's audit trail behind
+    #[arg(long)]
+    drop_audit: bool,
     /// Do not ask: switch over as soon as the source has had no write for three seconds
     #[arg(long, short)]
     yes: bool,
@@ -54,13 +58,16 @@ pub struct Args {
 }
 
 struct Import {
+    config: PathBuf,
     source: Source,
+    tls: Option<Tls>,
     /// Empty if the source cannot erase.
     erasing_shards: Vec<Source>,
     target: Target,
     /// Names the source in the target's state.
     origin: String,
     drops_leases: bool,
+    drops_trail: bool,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -90,12 +97,22 @@ pub async fn run(args: Args) -> Result<()> {
     let erasing_shards = source.erasing_shards().await?;
     // Only a watch of one named shard passes erasures, and is told of large deletes.
     let source = if let [only] = &erasing_shards[..] { only.clone() } else { source };
-    let import = Import { source, erasing_shards, target, origin, drops_leases: args.drop_leases };
+    let import = Import {
+        config: args.config.clone(),
+        source,
+        tls,
+        erasing_shards,
+        target,
+        origin,
+        drops_leases: args.drop_leases,
+        drops_trail: args.drop_audit,
+    };
 
     let copied = match import.finish_opening(&cluster).await? {
         Some(copied) => copied,
         None => {
             let has_shards = at_first.len() > 1;
+            say(format!("These are not copied: {}.", import.left_behind(has_shards).join("; ")));
             import.fill_and_open(has_shards, SwitchOver::new(args.yes, args.follow)).await?
         }
     };
@@ -130,6 +147,19 @@ async fn until_status_agrees(config: &Path) -> Result<()> {
 }
 
 impl Import {
+    fn left_behind(&self, has_shards: bool) -> Vec<&'static str> {
+        let is_blindlog = has_shards || !self.erasing_shards.is_empty();
+        let all = [
+            (true, "users and their rights, which belong in cluster.toml"),
+            (true, "the source's settings"),
+            (is_blindlog, "request ids, so a write that is sent to both clusters is applied twice"),
+            (has_shards, "the history, since the source has several shards"),
+            (self.drops_leases, "leases"),
+            (is_blindlog && self.drops_trail, "the audit trail"),
+        ];
+        all.into_iter().filter(|it| it.0).map(|it| it.1).collect()
+    }
+
     /// What the new cluster is to have for a row of the source.
     fn copy_of(&self, theirs: KeyValue) -> KeyValue {
         let lease = if self.drops_leases { 0 } else { theirs.lease };

@@ -74,6 +74,7 @@ impl Import {
             until_reached(self.source.revision().await?).await?;
             if switch_over.will_ask(&self.source.shard_revisions().await?) {
                 self.check_ahead(&load, &reached).await?;
+                self.check_trail_ahead().await?;
             }
             loop {
                 let still = switch_over.until_due(&self.source).await?;

@@ -28,6 +28,7 @@ impl Import {
                 true => anyhow::anyhow!("the records differ: {error}. {STAYS_CLOSED}"),
                 false => error,
             })?;
+            self.copy_trail(&load).await?;
             let leases = match self.drops_leases {
                 true => Leases::new(),
                 false => self

@@ -33,6 +33,9 @@ impl Import {
             "The source has several shards. Copying its records with their revisions, and no history.",
         );
         self.copy_records(&self.target.begin(&self.origin).await?, 0).await?;
+        if switch_over.will_ask(&self.source.shard_revisions().await?) {
+            self.check_trail_ahead().await?;
+        }
         loop {
             let still = switch_over.until_due(&self.source).await?;
             say("Copying what has changed, and checking every record against the source.");

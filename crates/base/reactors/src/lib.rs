@@ -9,6 +9,7 @@
 //! so does a socket, unless it is a [`Socket`].
 
 mod batches;
+mod runtime;
 mod socket;
 mod width;
 
@@ -26,6 +27,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 pub use batches::{Answers, Asker, ask, wake_soon};
+pub use runtime::build_runtime;
 pub use socket::Socket;
 use width::{SAMPLE_INTERVAL, Width};
 
@@ -79,9 +81,9 @@ impl Reactors {
     ) -> io::Result<Self> {
         let start = |_| {
             let before_sleep = before_sleep.clone();
-            let runtime = Builder::new_current_thread()
+            let mut builder = Builder::new_current_thread();
+            builder
                 .thread_name(format!("{name}-jobs"))
-                .enable_all()
                 // Tasks that other threads wake would else get one turn in 31 while this one is busy.
                 .global_queue_interval(2)
                 .on_thread_park(move || {
@@ -91,10 +93,10 @@ impl Reactors {
                 .on_thread_unpark(|| {
                     let (at, slept) = SAMPLED.get();
                     SAMPLED.set((at, slept + FELL_ASLEEP.get().elapsed()));
-                })
-                .build()?;
+                });
+            let runtime = build_runtime(&mut builder)?;
             let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
-            std::thread::Builder::new().name(name.into()).spawn(move || {
+            resources::threads::spawn(name, move || {
                 batches::settle(runtime.handle().clone());
                 _ = runtime.block_on(stopped);
                 runtime.shutdown_background();

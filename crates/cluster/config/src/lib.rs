@@ -14,6 +14,7 @@ mod earlier;
 mod founders;
 mod layout;
 mod lines;
+mod memory;
 mod partition;
 mod placement;
 mod plan;

@@ -45,7 +45,7 @@ impl Keyring {
         let files = read_files(view.now().file(), &node.name);
         let (publisher, receiver) = watch::channel(Arc::new(Keys::load(&view.now(), node)?));
         let (view, node) = (view.clone(), node.clone());
-        std::thread::spawn(move || poll(&publisher, &view, &node, files));
+        resources::threads::spawn("keyring", move || poll(&publisher, &view, &node, files))?;
         Ok(Self(receiver))
     }
 

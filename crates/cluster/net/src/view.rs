@@ -60,7 +60,7 @@ impl SharedView {
     pub fn follow(file: &Cluster, name: &str) -> crate::Result<Self> {
         let (sender, receiver) = watch::channel(Arc::new(load_view(file, name)?));
         let (publisher, own_name) = (sender.clone(), name.to_owned());
-        std::thread::spawn(move || poll(&publisher, &own_name));
+        resources::threads::spawn("view", move || poll(&publisher, &own_name))?;
         Ok(Self { sender, receiver, taking_life: Arc::default(), name: name.into() })
     }
 

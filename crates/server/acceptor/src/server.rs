@@ -283,7 +283,7 @@ impl Host {
         let spawn = |name: &str, work: Box<dyn FnOnce() -> crate::Result<()> + Send>| {
             let (faults, span) = (self.faults.clone(), tracing::Span::current());
             let failure = format!("stopping, because {} failed", folder.display());
-            std::thread::Builder::new().name(name.into()).spawn(move || {
+            resources::threads::spawn(name, move || {
                 if let Err(error) = span.in_scope(work) {
                     _ = faults.send(Fault { shard, error: anyhow!(error).context(failure) });
                 }

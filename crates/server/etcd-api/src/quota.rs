@@ -162,17 +162,22 @@ pub fn client_id(name: &str, is_admitted: bool) -> ClientId {
     ClientId(hasher.finish())
 }
 
+/// For a pool of many small things. It has its full size with 8 GiB of memory, and a quarter with 2 GiB or less.
+fn fitted(bytes: usize) -> usize {
+    bytes / 32 * (resources::memory::limit() >> 28).clamp(8, 32) as usize
+}
+
 impl KeeperQuota {
     pub fn new(shards: usize, request_timeout: Duration) -> Self {
         Self {
-            calls: Pool::new(CLIENT_CALL_BYTES),
-            tables: Pool::new(CLIENT_TABLE_BYTES),
-            waiting: Pool::new(CLIENT_WAITING_BYTES),
-            requests: Pool::new(CLIENT_REQUEST_BYTES),
+            calls: Pool::new(fitted(CLIENT_CALL_BYTES)),
+            tables: Pool::new(fitted(CLIENT_TABLE_BYTES)),
+            waiting: Pool::new(fitted(CLIENT_WAITING_BYTES)),
+            requests: Pool::new(fitted(CLIENT_REQUEST_BYTES)),
             bundles: Pool::new(CLIENT_BUNDLE_BYTES),
             operations: Pool::new(CLIENT_OPERATIONS),
             reads: (0..shards).map(|_| Admission::new(request_timeout)).collect(),
-            watches: Pool::new(CLIENT_WATCH_BYTES),
+            watches: Pool::new(fitted(CLIENT_WATCH_BYTES)),
             pages: Pool::new(CLIENT_RESPONSE_BYTES - CLIENT_SMALL_PAGE_BYTES),
             small_pages: Pool::new(CLIENT_SMALL_PAGE_BYTES),
             forwarded_waits: Pool::new(CLIENT_FORWARDED_WAIT_BYTES),

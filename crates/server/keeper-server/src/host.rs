@@ -111,7 +111,9 @@ pub async fn prepare<M: StateMachine>(
     let calls = listener
         .serve(Topic::Calls, move |from, call, back| calls::answer(&called, from, call, back));
     listener.serve_requests(move |caller, it| admin::handler::answer(told.clone(), caller, it));
-    let cache = store::Cache::new(identity.view().latest().tuning.cache_bytes);
+    let cache = store::Cache::new(
+        identity.view().latest().tuning.cache_bytes_within(resources::memory::limit()),
+    );
     let machine =
         Box::new(move || Arc::new(Configured(machine(&identity))) as Arc<dyn StateMachine>);
     let factory = ShardFactory {

@@ -116,7 +116,10 @@ pub(crate) fn turn_away_during<T: Send>(
         jobs -= usize::from(was_a_result());
     }
     let result = std::thread::scope(|scope| {
-        let worker = scope.spawn(work);
+        let worker = match resources::threads::try_spawn(scope, work) {
+            Ok(worker) => worker,
+            Err(work) => return work(),
+        };
         while !worker.is_finished() {
             was_a_result();
         }

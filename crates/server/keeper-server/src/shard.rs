@@ -68,7 +68,7 @@ impl Running {
         let outlets = (identity.clone(), publish, apply);
         let driver = Driver::new(settings, folder.clone(), store, links, workers, outlets);
         let ((end, ended), span) = (oneshot::channel(), tracing::Span::current());
-        std::thread::Builder::new().name("keeper".into()).spawn(move || {
+        resources::threads::spawn("keeper", move || {
             _ = end.send(span.in_scope(|| driver.run(&mut inbox)).context(failure));
         })?;
         Ok(Self { handle: Handle(ways.into()), folder, shard, ended })

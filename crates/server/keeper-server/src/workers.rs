@@ -49,7 +49,7 @@ impl Worker {
         let name = format!("{lane:?}").to_lowercase();
         // Only a part of the executor's jobs is in order, and it times that itself.
         let busy = (lane != Lane::Executor).then(|| meters::Busy::new(shard, &name));
-        std::thread::Builder::new().name(name).spawn(move || {
+        resources::threads::spawn(&name, move || {
             for job in queue {
                 let done = match &busy {
                     Some(busy) => busy.during(|| job.run()),

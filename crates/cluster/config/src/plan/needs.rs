@@ -2,6 +2,7 @@
 
 use paxos::Sharing;
 
+use crate::memory::KEEPER_BASE_BYTES;
 use crate::{Cluster, HISTORY_BYTES_MIN, Tuning};
 
 /// A record's two rows in the log, and in the index, with a key of about 30 bytes.
@@ -12,8 +13,6 @@ const VALUE_REFERENCE_BYTES: f64 = 40.0;
 /// Its seals, framing and padding.
 const VALUE_OVERHEAD_BYTES: f64 = 135.0;
 
-/// A keeper's memory besides its cache: buffers, and rows that have yet to reach the index.
-const KEEPER_BASE_BYTES: f64 = 0.5e9;
 /// For each record: filters and fences in two trees, and the list of live values.
 const KEEPER_BYTES_PER_RECORD: f64 = 12.0;
 
@@ -123,7 +122,7 @@ impl<'a> Needs<'a> {
 
     pub fn keeper_memory(&self, shards_held: f64) -> f64 {
         let for_records = shards_held * self.versions() * KEEPER_BYTES_PER_RECORD;
-        self.tuning.cache_bytes as f64 + KEEPER_BASE_BYTES + for_records
+        (self.tuning.cache_bytes + KEEPER_BASE_BYTES) as f64 + for_records
     }
 
     /// These four are for an idle cluster. A machine's shards take turns on its link.

@@ -80,7 +80,7 @@ impl Spool {
         host.recorder().notes().begin(&writer.unstored, writer.bytes_max);
         let spool = self.clone();
         let run = move || while spool.pass_on(host.recorder().notes(), &mut writer) {};
-        std::thread::Builder::new().name("audit-spool".into()).spawn(run).map(drop)
+        resources::threads::spawn("audit-spool", run).map(drop)
     }
 
     /// Returns once the note with this number would outlive the process, unless the disk is slow.

@@ -1,18 +1,16 @@
 //! What a folder may expect of the operating system's cache. See `journal/cleaning-from-the-cache.md`.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
-use std::sync::LazyLock;
 
 /// The rest of the memory is for the node itself, its index and its neighbours.
 const MEMORY_DIVISOR: u64 = 4;
 
 /// Whether a folder of this size is likely to stay in the cache.
 pub fn can_hold(bytes: u64) -> bool {
-    static MEMORY_BYTES: LazyLock<u64> = LazyLock::new(|| memory_bytes().unwrap_or(0));
-    bytes < *MEMORY_BYTES / MEMORY_DIVISOR
+    bytes < resources::memory::limit() / MEMORY_DIVISOR
 }
 
 /// Hands these cached bytes to the device and waits for that, as a direct write would have.
@@ -28,12 +26,4 @@ pub fn write_back(file: &File, place: Range<u64>) -> io::Result<()> {
     let error = io::Error::last_os_error();
     let is_refused = matches!(error.raw_os_error(), Some(libc::ENOSYS | libc::EPERM));
     if is_refused { Ok(()) } else { Err(error) }
-}
-
-/// The machine's, or a container's limit.
-fn memory_bytes() -> Option<u64> {
-    let machine = fs::read_to_string("/proc/meminfo").ok()?;
-    let kib: u64 = machine.strip_prefix("MemTotal:")?.split_whitespace().next()?.parse().ok()?;
-    let limit = fs::read_to_string("/sys/fs/cgroup/memory.max").unwrap_or_default();
-    Some(limit.trim().parse().unwrap_or(u64::MAX).min(kib << 10))
 }

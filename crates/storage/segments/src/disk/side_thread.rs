@@ -21,7 +21,7 @@ impl SideThread {
         let ((jobs, queue), was_quick) = (mpsc::channel(), Arc::<AtomicBool>::default());
         let own = Self { jobs, was_quick: was_quick.clone() };
         let work = move || queue.into_iter().for_each(|job| run(job, &was_quick));
-        std::thread::Builder::new().name("journal".into()).spawn(work)?;
+        resources::threads::spawn("journal", work)?;
         Ok(own)
     }
 

@@ -77,8 +77,7 @@ impl Spares {
             }));
         }
         let swept = Arc::downgrade(&queue);
-        let sweeper =
-            std::thread::Builder::new().name("spares".into()).spawn(move || sweep(&swept))?;
+        let sweeper = resources::threads::spawn("spares", move || sweep(&swept))?;
         let former_names = Mutex::new(vec![Arc::downgrade(&unknown)]);
         Ok(Self {
             queue,

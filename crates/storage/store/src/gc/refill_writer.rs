@@ -49,9 +49,13 @@ impl RefillWriter {
         let mut jobs = self.appenders[..=last].iter_mut().enumerate();
         let own = jobs.next().expect("there is a part");
         std::thread::scope(|scope| {
-            let helpers = Vec::from_iter(jobs.map(|job| scope.spawn(|| write(job))));
+            let helpers =
+                Vec::from_iter(jobs.map(|job| resources::threads::try_spawn(scope, || write(job))));
             write(own)?;
-            helpers.into_iter().try_for_each(|it| it.join().expect("a panic ends the process"))
+            helpers.into_iter().try_for_each(|it| match it {
+                Ok(helper) => helper.join().expect("a panic ends the process"),
+                Err(write) => write(),
+            })
         })?;
         // The next values go on in the last part's file.
         self.appenders.swap(0, last);

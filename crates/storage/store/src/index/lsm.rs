@@ -341,7 +341,7 @@ impl<J: Send + 'static> Worker<J> {
         let (sender, jobs) = mpsc::channel();
         let stop = Arc::new(AtomicBool::new(false));
         let stopped = stop.clone();
-        let thread = thread::Builder::new().name(name.into()).spawn(move || {
+        let thread = resources::threads::spawn(name, move || {
             let mut jobs = jobs.iter().take_while(|_| !stopped.load(Ordering::Relaxed));
             if let Err(error) = jobs.try_for_each(|job| run(job, &stopped)) {
                 *common.latest.lock() = Err(error);

@@ -8,7 +8,8 @@ use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
 use config::{Cluster, Node, Role};
 use dealing::ShardKey;
 use etcd_api::Clocks;
@@ -60,6 +61,7 @@ pub fn run(args: Args) -> Result<()> {
     for slip in cluster.slips() {
         tracing::warn!("{}: {slip}", cluster.path().display());
     }
+    check_memory(&cluster, node.role)?;
     net::pki::await_validity(&cluster, &node.name);
     let view = net::load_view(&cluster, &node.name)?;
     super::upgrade::check_spoken(view.protocol())?;
@@ -67,6 +69,21 @@ pub fn run(args: Args) -> Result<()> {
     let threads = threads.min(std::thread::available_parallelism()?.get());
     open_files::plan(view.latest(), &node, threads)?;
     crate::process::run_on(threads, play_role(cluster, &node, threads, disk_key))
+}
+
+fn check_memory(cluster: &Cluster, role: Role) -> Result<()> {
+    let (limit, needed) = (resources::memory::limit(), role.memory_bytes_min());
+    let [has, needs] = [limit, needed].map(|it| ByteSize(it).display().si());
+    ensure!(
+        limit >= needed,
+        "the machine or container has {has} of memory, and this node needs at least {needs}"
+    );
+    let cache_bytes = cluster.tuning.cache_bytes_within(limit);
+    if role == Role::Keeper && cache_bytes < cluster.tuning.cache_bytes {
+        let cache = ByteSize(cache_bytes).display().si();
+        tracing::info!("with {has} of memory, the cache takes {cache} and not all of cache_bytes");
+    }
+    Ok(())
 }
 
 /// It does not pass through the working directory by `..`. The file itself is not resolved, since the

@@ -39,7 +39,7 @@ impl LogQueue {
                 }
             }
         };
-        std::thread::Builder::new().name("log".into()).spawn(write).expect("threads can be had");
+        resources::threads::spawn("log", write).expect("threads can be had");
         own
     }
 

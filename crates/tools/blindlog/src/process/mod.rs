@@ -14,11 +14,9 @@ pub fn run_on(
     work: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<()> {
     let threads = std::thread::available_parallelism()?.get().min(threads_max);
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(threads)
-        .thread_name("jobs")
-        .enable_all()
-        .build()?;
+    let runtime = reactors::build_runtime(
+        tokio::runtime::Builder::new_multi_thread().worker_threads(threads).thread_name("jobs"),
+    )?;
     let outcome = runtime.block_on(work);
     // A thread stuck on a failed disk, or on a name lookup, must not keep the process alive.
     runtime.shutdown_background();

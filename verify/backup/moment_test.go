@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -55,9 +56,15 @@ func TestNoRecordIsRestoredWithoutItsIndexEntryInAnotherShard(t *testing.T) {
 	var enrolled atomic.Int64
 	stop := s.enrol(&enrolled)
 	defer stop()
-	s.awaitBackupOf(time.Now())
-	acknowledged := enrolled.Load()
-	s.awaitBackupOf(time.Now().Add(time.Second))
+	time.Sleep(time.Second)
+	acknowledged, reached := enrolled.Load(), quietMoment()
+	await(t, func() error {
+		probe := followed.restore(s, "--prefix=nobody/", "--at", reached)
+		if <-probe.ended.Done(); !strings.Contains(probe.says(""), "no record under") {
+			return errors.New(probe.says(""))
+		}
+		return nil
+	})
 	following.kill()
 	beforeNightly := enrolled.Load()
 	nightly.backUp(s).succeeds(upToDate)
@@ -66,6 +73,7 @@ func TestNoRecordIsRestoredWithoutItsIndexEntryInAnotherShard(t *testing.T) {
 
 	s = startSite(t, cluster.Options{})
 	said := followed.restore(s).succeeds("open to clients")
+	t.Log(said)
 	if found := s.indexedPatients(); found < acknowledged {
 		t.Fatalf("%d patients were restored, of %d that the backup had reached", found, acknowledged)
 	}

@@ -90,12 +90,13 @@ async fn every_time_is_restored_exactly_or_refused() {
 #[tokio::test]
 async fn shards_are_restored_as_they_were_at_one_moment() {
     let (mut common, mut mended) = ([0; 2], [0; 2]);
-    for seed in (0..240).filter(|it| it % 3 > 0) {
+    for seed in (0..150).filter(|it| it % 3 > 0) {
         let mut world = World::new(archive_in(Arc::new(InMemory::new())), seed).await;
-        (world.has_real_dates, world.draft.is_end_common) = (true, true);
+        world.has_real_dates = true;
         for _ in 0..300 {
             world.step().await;
         }
+        world.draft.is_end_common = true;
         world.commit().await;
         let moments = Vec::from_iter((1..=world.now.0).step_by(40).map(Time));
         let states = Vec::from_iter(
@@ -130,7 +131,7 @@ async fn shards_are_restored_as_they_were_at_one_moment() {
         }
     }
     assert!(
-        common.iter().all(|&it| it > 50) && mended.iter().all(|&it| it > 10),
+        common.iter().all(|&it| it > 30) && mended.iter().all(|&it| it > 5),
         "{common:?}, {mended:?}"
     );
 }

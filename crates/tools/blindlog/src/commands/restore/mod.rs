@@ -1,10 +1,12 @@
 //! `blindlog restore`: fills an empty cluster from a backup, or brings back one prefix in a running one.
 
+mod print;
+
 use std::io::{IsTerminal, stdin};
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use backup::{Archive, Moved, Owners, Place, Plan, Reversal, Time};
+use backup::{Archive, Moved, Owners, Place, Plan, Reversal, Say, Time};
 use bytes::Bytes;
 use clap::builder::NonEmptyStringValueParser;
 use config::Cluster;
@@ -17,9 +19,10 @@ use crate::output::{counted, say};
 #[command(after_help = "For S3, set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, with AWS_REGION \
                         or AWS_ENDPOINT_URL.")]
 pub struct Args {
-    /// The cluster.toml of the running cluster to restore into. Without --prefix it must be empty
-    #[arg(long, value_name = "FILE")]
-    config: PathBuf,
+    /// The cluster.toml of the running cluster to restore into. Without --prefix it must be empty.
+    /// With --print it is optional, and what that cluster has erased stays out too
+    #[arg(long, value_name = "FILE", required_unless_present = "print")]
+    config: Option<PathBuf>,
     /// The backup: a folder, or s3://BUCKET/PREFIX
     #[arg(long, value_name = "PLACE")]
     from: Place,
@@ -36,6 +39,9 @@ pub struct Args {
     /// Make only the keys that begin with this what they were, such as patient/7/
     #[arg(long, value_parser = NonEmptyStringValueParser::new())]
     prefix: Option<String>,
+    /// Change nothing, and print the records under the prefix as JSON lines
+    #[arg(long, requires = "prefix")]
+    print: bool,
     #[command(flatten)]
     guard: PrefixGuard,
     /// Do not ask before overwriting or deleting records under the prefix, using another cluster's, or
@@ -44,13 +50,15 @@ pub struct Args {
     yes: bool,
 }
 
-pub async fn run(args: Args) -> Result<()> {
-    args.prefix.iter().try_for_each(|it| args.guard.check(it))?;
-    let cluster = Cluster::load(&args.config)?;
+/// Says what will be left out.
+async fn make_plan(args: &Args, cluster: Option<&Cluster>, say: Say) -> Result<Plan> {
     let owners = Owners::of(&args.from, &args.key_file);
-    let mut plan = Plan::make(Archive::open(args.from, &args.key_file).await?, args.at).await?;
+    let mut plan =
+        Plan::make(Archive::open(args.from.clone(), &args.key_file).await?, args.at).await?;
     owners.check(plan.cluster)?;
-    plan.honour_erasures_of(&cluster).await?;
+    if let Some(cluster) = cluster {
+        plan.honour_erasures_of(cluster).await?;
+    }
     plan.check_end().await?;
     if let Some(damage) = &plan.damage {
         ensure!(
@@ -65,8 +73,8 @@ pub async fn run(args: Args) -> Result<()> {
         say(format!("The backup ends at {}.", plan.end()));
     }
     let under = Bytes::from(args.prefix.clone().unwrap_or_default());
-    if !args.all_writes && !plan.is_in_one_shard(&under, &cluster) {
-        move_to_common_moment(&mut plan, &under, args.at).await?;
+    if !args.all_writes && !cluster.is_some_and(|it| plan.is_in_one_shard(&under, it)) {
+        move_to_common_moment(&mut plan, &under, args.at, say).await?;
     }
     let [erased, partly] = plan.erased_around(&under);
     match Vec::from_iter(erased).as_slice() {
@@ -83,6 +91,18 @@ pub async fn run(args: Args) -> Result<()> {
             String::from_utf8_lossy(&prefix)
         ));
     }
+    Ok(plan)
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    args.prefix.iter().try_for_each(|it| args.guard.check(it))?;
+    let cluster = args.config.as_deref().map(Cluster::load).transpose()?;
+    if let Some(prefix) = args.prefix.as_deref().filter(|_| args.print) {
+        let plan = make_plan(&args, cluster.as_ref(), |note| eprintln!("{note}")).await?;
+        return print::records(&plan, prefix).await;
+    }
+    let cluster = cluster.expect("only --print needs none");
+    let mut plan = make_plan(&args, Some(&cluster), say).await?;
     let (time, origin) = (plan.time, plan.cluster);
     let Some(prefix) = args.prefix else {
         let committed = backup::committed(&cluster).await?;
@@ -150,7 +170,12 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-async fn move_to_common_moment(plan: &mut Plan, prefix: &Bytes, at: Option<Time>) -> Result<()> {
+async fn move_to_common_moment(
+    plan: &mut Plan,
+    prefix: &Bytes,
+    at: Option<Time>,
+    say: Say,
+) -> Result<()> {
     match plan.move_to_common_moment(prefix).await? {
         Moved::Back { changes: 0 } => {}
         Moved::Back { changes } => say(format!(

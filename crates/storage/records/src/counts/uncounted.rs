@@ -13,7 +13,7 @@ use store::{Error, KEY_WORK, View};
 
 use crate::rows::{Stamp, Version};
 
-const SORTED_VERSION_WORK: u64 = KEY_WORK / 8;
+const SORTED_GAIN_WORK: u64 = KEY_WORK / 8;
 
 /// For one request, in whose view versions are only ever added.
 #[derive(Default)]
@@ -64,7 +64,7 @@ impl Uncounted {
         for ((key, stamp), &gain) in
             sorted.gains.range((Included((from.clone(), Stamp::default())), end))
         {
-            view.charge(SORTED_VERSION_WORK)?;
+            view.charge(SORTED_GAIN_WORK)?;
             if revisions.contains(&stamp.revision) {
                 gains.push((key.clone(), gain));
             }

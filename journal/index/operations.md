@@ -17,3 +17,6 @@
 - [erasure](../erasure.md): taking one prefix out of the history, what watchers and backups are told, and knowing that it has left a disk.
 - [audit-trail](../audit-trail.md): pages of events in the log, their filters and chain, and what they cost.
 - [plan](../plan.md): what `blindlog plan` foretells, and how near it comes.
+- [one-moment-for-all-shards](../one-moment-for-all-shards.md): why a restore with shards may go back to a whole second.
+- [limits-of-a-container](../limits-of-a-container.md): refused threads, and sizing a node from its memory.
+- [small-wrong-answers](../small-wrong-answers.md): exact JSON numbers, a transaction's own puts, an import's trail, and a test that failed by chance.

@@ -6,9 +6,10 @@
 //! See `journal/write-path.md`.
 //!
 //! Each thread has a runtime of its own. What a task spawns stays on the thread where it began, and
-//! so does a socket, unless it is a [`Socket`].
+//! so does a socket, unless it is a [`Socket`]. [`Pollers`] have no runtime, and cost less for each event.
 
 mod batches;
+mod pollers;
 mod runtime;
 mod socket;
 mod width;
@@ -27,6 +28,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 pub use batches::{Answers, Asker, ask, wake_soon};
+pub use pollers::{Job, Pollers, Seat, Watched};
 pub use runtime::build_runtime;
 pub use socket::Socket;
 use width::{SAMPLE_INTERVAL, Width};
@@ -59,7 +61,7 @@ pub struct Place {
     number: usize,
 }
 
-/// Returns once every reactor's thread has run a task, and so never if one is stuck.
+/// Returns once every reactor and every poller has come round, and so never if one is stuck.
 pub async fn ask_all() {
     let all = Vec::from_iter(STARTED.lock().iter().filter_map(Weak::upgrade));
     let threads = all.iter().flat_map(|it| &it.threads);
@@ -67,6 +69,9 @@ pub async fn ask_all() {
     drop(all);
     for answer in answers {
         // A thread that has ended is not stuck.
+        _ = answer.await;
+    }
+    for answer in pollers::ask_all() {
         _ = answer.await;
     }
 }
@@ -126,10 +131,6 @@ impl Reactors {
 }
 
 impl Place {
-    pub fn neighbour(&self, distance: usize) -> Self {
-        Self { shared: self.shared.clone(), number: self.number + distance }
-    }
-
     /// Runs `task` until it ends, or the result is dropped. The caller wakes only when it moves.
     pub async fn run<T: Send + 'static>(self, task: impl Future<Output = T> + Send + 'static) -> T {
         let mut task = Box::pin(task);

@@ -23,6 +23,11 @@ impl Socket {
         Self { tcp, runtime: Handle::current().id(), writer: None }
     }
 
+    /// Takes it from its runtime. It still does not block.
+    pub fn into_std(self) -> io::Result<std::net::TcpStream> {
+        self.tcp.into_std()
+    }
+
     /// Without a descriptor to spare it stays where it is, which is only slower.
     fn follow_reader(&mut self) {
         let here = Handle::current().id();

@@ -48,16 +48,21 @@ impl Message for Nothing {}
 pub struct Malformed;
 
 /// Returns the pieces whose concatenation [`decode`] accepts.
-pub fn encode(mut message: impl Message) -> Vec<Bytes> {
-    let mut count = 1;
+pub fn encode(message: impl Message) -> Vec<Bytes> {
+    let (head, bulk) = encode_after(&[], message);
+    [head.into()].into_iter().chain(bulk).collect()
+}
+
+/// Returns `prefix` with the message's head behind it, and the bulk strings that follow them.
+pub fn encode_after(prefix: &[u8], mut message: impl Message) -> (Vec<u8>, Vec<Bytes>) {
+    let mut count = 0;
     message.visit_bulk(&mut |_| count += 1);
-    let mut pieces = Vec::with_capacity(count);
-    pieces.push(Bytes::new());
-    message.visit_bulk(&mut |bulk| pieces.push(std::mem::take(bulk)));
-    let lengths: Vec<usize> = pieces[1..].iter().map(Bytes::len).collect();
-    let head = Vec::with_capacity(HEAD_BYTES_USUAL + count * BULK_HEAD_BYTES_USUAL);
-    pieces[0] = postcard::to_extend(&(message, lengths), head).expect("a Vec has room").into();
-    pieces
+    let mut bulk = Vec::with_capacity(count);
+    message.visit_bulk(&mut |bytes| bulk.push(std::mem::take(bytes)));
+    let lengths: Vec<usize> = bulk.iter().map(Bytes::len).collect();
+    let mut head = Vec::with_capacity(HEAD_BYTES_USUAL + count * BULK_HEAD_BYTES_USUAL);
+    head.extend_from_slice(prefix);
+    (postcard::to_extend(&(message, lengths), head).expect("a Vec has room"), bulk)
 }
 
 /// The bulk strings of the result are slices of `bytes`, and keep all of it alive.

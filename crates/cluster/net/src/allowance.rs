@@ -9,13 +9,14 @@ use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// What a frame that we send pays for. An ordinary reply takes about a fifth of it.
 pub const REPLY_TIME: Duration = Duration::from_micros(100);
@@ -33,9 +34,9 @@ const SHARE: f64 = 0.02;
 /// The most that it can save up: enough for the largest frame.
 const SAVINGS_MAX: Duration = Duration::from_millis(250);
 /// So that a thousand links that wait for one debt do not wake every millisecond.
-const PAUSE_MIN: Duration = Duration::from_millis(10);
+pub const PAUSE_MIN: Duration = Duration::from_millis(10);
 /// After this long, a link lets the others on its thread run.
-const TURN: Duration = Duration::from_micros(250);
+pub const TURN: Duration = Duration::from_micros(250);
 
 /// Twice a page. Only a single slot or value that is larger makes a larger frame.
 const LARGE_FRAME_BYTES: usize = 8 << 20;
@@ -51,7 +52,12 @@ pub struct Allowance {
     account: Mutex<Account>,
     /// For handshakes. It is apart, so that one shard's refusals do not pause another's link.
     calls: Mutex<Account>,
-    large_frames: Semaphore,
+    large_frames: Arc<Semaphore>,
+}
+
+/// To be held while a frame is read.
+pub struct FrameRoom {
+    _permit: Option<OwnedSemaphorePermit>,
 }
 
 struct Account {
@@ -68,7 +74,11 @@ impl Default for Allowance {
     fn default() -> Self {
         let full =
             || Mutex::new(Account { seconds: SAVINGS_MAX.as_secs_f64(), as_of: Instant::now() });
-        Self { account: full(), calls: full(), large_frames: Semaphore::new(LARGE_FRAMES_MAX) }
+        Self {
+            account: full(),
+            calls: full(),
+            large_frames: Semaphore::new(LARGE_FRAMES_MAX).into(),
+        }
     }
 }
 
@@ -81,8 +91,16 @@ impl Allowance {
         self.account.lock().seconds -= time.as_secs_f64();
     }
 
+    /// Runs `work` and charges for it, or else returns how long the debt makes it wait.
+    pub fn spend<T>(&self, now: Instant, work: impl FnOnce() -> T) -> Result<T, Duration> {
+        self.account.lock().pause(now).map_or(Ok(()), Err)?;
+        let (output, taken) = timed(work);
+        self.charge(taken);
+        Ok(output)
+    }
+
     /// Runs `work` in short turns, and charges for all of it but the first `free`.
-    pub async fn meter<T>(&self, mut free: Duration, work: impl Future<Output = T>) -> T {
+    async fn meter<T>(&self, mut free: Duration, work: impl Future<Output = T>) -> T {
         let mut work = pin!(work);
         loop {
             let turns = poll_fn(|cx| {
@@ -90,10 +108,7 @@ impl Allowance {
                 if let Some(pause) = self.account.lock().pause(now).filter(|_| free.is_zero()) {
                     return Poll::Ready(Err(pause));
                 }
-                // By the thread's clock, so that an honest acceptor does not pay for a busy machine.
-                let began = thread_time();
-                let polled = read_until(now + TURN, || work.as_mut().poll(cx));
-                let taken = thread_time().saturating_sub(began);
+                let (polled, taken) = timed(|| read_until(now + TURN, || work.as_mut().poll(cx)));
                 self.charge(taken.saturating_sub(free));
                 free = free.saturating_sub(taken);
                 polled.map(Ok)
@@ -110,9 +125,7 @@ impl Allowance {
     pub async fn meter_call<T>(&self, call: impl Future<Output = T>) -> T {
         let (mut call, mut free) = (pin!(self.meter(HANDSHAKE_TIME, call)), UNANSWERED_TIME);
         poll_fn(|cx| {
-            let began = thread_time();
-            let polled = call.as_mut().poll(cx);
-            let taken = thread_time().saturating_sub(began);
+            let (polled, taken) = timed(|| call.as_mut().poll(cx));
             let mut calls = self.calls.lock();
             let left = calls.seconds - taken.saturating_sub(free).as_secs_f64();
             // Calls go on during a debt, so it must not grow without end.
@@ -128,9 +141,11 @@ impl Allowance {
         self.calls.lock().pause(Instant::now()).is_some()
     }
 
-    /// To be held while a frame of that length is read.
-    pub async fn room_for(&self, length: usize) -> Option<SemaphorePermit<'_>> {
-        if length > LARGE_FRAME_BYTES { self.large_frames.acquire().await.ok() } else { None }
+    /// `None` if a frame of that length must wait.
+    pub fn room_for(&self, length: usize) -> Option<FrameRoom> {
+        let permit =
+            (length > LARGE_FRAME_BYTES).then(|| self.large_frames.clone().try_acquire_owned());
+        Some(FrameRoom { _permit: permit.transpose().ok()? })
     }
 }
 
@@ -144,6 +159,12 @@ impl Account {
         let pause = || Duration::from_secs_f64(-self.seconds / SHARE);
         (self.seconds < 0.0).then(|| pause().clamp(PAUSE_MIN, 4 * PAUSE_MIN))
     }
+}
+
+/// By the thread's clock, so that an honest acceptor does not pay for a busy machine.
+fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
+    let began = thread_time();
+    (work(), thread_time().saturating_sub(began))
 }
 
 fn thread_time() -> Duration {
@@ -269,10 +290,10 @@ mod tests {
         assert!(allowance.account.lock().pause(Instant::now()).is_none());
     }
 
-    #[tokio::test]
-    async fn only_large_frames_wait_for_room() {
+    #[test]
+    fn only_large_frames_wait_for_room() {
         let allowance = Allowance::default();
-        let room = |length| allowance.room_for(length).now_or_never();
+        let room = |length| allowance.room_for(length);
         let _held = [room(100 << 20), room(100 << 20)];
         assert!(room(100 << 20).is_none() && room(4 << 20).is_some());
     }

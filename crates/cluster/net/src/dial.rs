@@ -9,8 +9,8 @@ use std::time::Duration;
 use config::{Cluster, Node, Role};
 use futures_util::future::{join_all, try_join_all};
 use membership::View;
+use parking_lot::Mutex;
 use paxos::{Member, Sharing};
-use reactors::Place;
 use rustls::ClientConfig;
 use serde_json::Value;
 use tokio::task::JoinSet;
@@ -23,7 +23,7 @@ use crate::allowance::Allowance;
 use crate::cert_identity::CertIdentity;
 use crate::growth::{self, Growth, Notice};
 use crate::hello::{self, Part, Purpose, Topic};
-use crate::link::{self, End, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Stream};
+use crate::link::{self, End, HANDSHAKE_TIMEOUT, Link, Stream};
 use crate::node_verifier::no_name;
 use crate::outbox::Outbox;
 use crate::resolver::Name;
@@ -55,7 +55,8 @@ pub enum Event<M> {
 }
 
 /// Keeps a connection to `peer` up, wherever it moves, until the last clone of the result is
-/// dropped. Call it within a tokio runtime. Links share their threads, so `on_event` must not block.
+/// dropped. Call it within a tokio runtime. Messages come on a thread that links share, and that has no
+/// runtime, so `on_event` must neither block nor spawn.
 pub fn dial<Out: Message, In: Message + 'static>(
     identity: &Identity,
     peer: &Peer,
@@ -65,10 +66,8 @@ pub fn dial<Out: Message, In: Message + 'static>(
     let allowance = identity.allowance_of(peer.role, peer.locate(&identity.view()).id);
     let outbox = Arc::new(Outbox::new(allowance));
     let mut dialer = JoinSet::new();
-    let place = identity.next_place();
-    let redial =
-        redial(identity.clone(), peer.clone(), topic, place.clone(), outbox.clone(), on_event);
-    dialer.spawn(place.run(redial.in_current_span()));
+    let redial = redial(identity.clone(), peer.clone(), topic, outbox.clone(), on_event);
+    dialer.spawn(redial.in_current_span());
     Sender::new(outbox, dialer)
 }
 
@@ -108,10 +107,10 @@ async fn redial<In: Message>(
     identity: Identity,
     peer: Peer,
     topic: Topic,
-    place: Place,
     outbox: Arc<Outbox>,
-    mut on_event: impl FnMut(Event<In>) + Send,
+    on_event: impl FnMut(Event<In>) + Send + 'static,
 ) {
+    let on_event = Arc::new(Mutex::new(on_event));
     // Any node that matters has other links too, and those tell of its outages.
     let is_quiet = topic == Topic::Directory;
     let (mut complaints, mut brief_links) = (HashSet::new(), 0u32);
@@ -131,13 +130,14 @@ async fn redial<In: Message>(
                 }
                 complaints.clear();
                 let opened = Instant::now();
-                let growth = Growth::new(peer.role, topic);
+                let growth = Arc::new(Growth::new(peer.role, topic));
                 let link = Link::open(&identity, End::Caller, name, &outbox, &growth);
-                on_event(Event::Connected);
-                let deliver = |frame| {
-                    on_event(Event::Message(wire::decode(frame)?));
+                on_event.lock()(Event::Connected);
+                let told = on_event.clone();
+                let deliver = Box::new(move |frame| {
+                    told.lock()(Event::Message(wire::decode(frame)?));
                     Ok(())
-                };
+                });
                 let is_there = |now: &View| match peer.locate(now) {
                     found if found.address != *address => Err(Error::Moved),
                     _ if now.protocol() != view.protocol() => Err(Error::Upgraded),
@@ -146,10 +146,10 @@ async fn redial<In: Message>(
                 let error = tokio::select! {
                     biased;
                     error = identity.view.until_broken(is_there) => error,
-                    error = link.run(&place, streams, deliver) => error,
+                    error = link.run(streams, deliver) => error,
                     never = grow(&identity, (peer.role, &member), id, count, &growth) => match never {},
                 };
-                on_event(Event::Disconnected);
+                on_event.lock()(Event::Disconnected);
                 if !is_quiet {
                     tracing::warn!("lost the connection to {name}: {error}");
                 }
@@ -314,9 +314,8 @@ async fn shake_hands(
 ) -> Result<Stream> {
     let socket = link::socket(hedge::connect(address).await?)?;
     silence::note_answer();
-    let mut stream = TlsConnector::from(tls).connect(no_name(), socket).await?;
-    let (_, session) = stream.get_mut();
-    session.set_buffer_limit(Some(SOCKET_CALL_BYTES));
+    let stream = TlsConnector::from(tls).connect(no_name(), socket).await?;
+    let (_, session) = stream.get_ref();
     CertIdentity::of_peer(session)?.expect(view, role, peer)?;
     Ok(Stream::from(stream))
 }

@@ -8,25 +8,22 @@
 //! Notices travel in the link itself. So both ends list the streams in one order, and nothing is
 //! written to a connection until the node at the other end of the first one has taken it as its own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use config::Role;
 use descriptors::Held;
 use membership::View;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 
 use crate::frame::Frame;
 use crate::link::Stream;
-use crate::stripes::{WriteHalf, Writer};
 use crate::width::STREAMS_MAX;
 use crate::{Error, Result, Topic, streams_of_link};
 
 /// No message begins like this: each begins with a varint, and none is so long.
 const MARK: &[u8] = &[0xfd; 10];
-/// The socket, and its copy for the monitor.
-const DESCRIPTORS_PER_STREAM: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Notice {
@@ -43,15 +40,9 @@ pub struct Growth {
     wanted: watch::Sender<u8>,
     /// Connections that await their notice, by number.
     arrivals: Mutex<BTreeMap<u32, (Stream, Held)>>,
-    arrived: Notify,
-    steps: Mutex<Vec<Step>>,
+    /// These pass the queue of messages, which is long just when they are needed.
+    notices: Mutex<VecDeque<Notice>>,
     descriptors: Mutex<Vec<Held>>,
-}
-
-/// For the writer. These pass the queue of messages, which is long just when they are needed.
-enum Step {
-    Say(Notice),
-    Append(WriteHalf),
 }
 
 impl Notice {
@@ -61,7 +52,7 @@ impl Notice {
         Some(make(u32::from_le_bytes(number.try_into().ok()?)))
     }
 
-    fn frame(self) -> Frame {
+    pub fn frame(self) -> Frame {
         let (kind, number) = match self {
             Self::Want(count) => (0, count),
             Self::Add(number) => (1, number),
@@ -74,13 +65,13 @@ impl Notice {
 
 /// Room for one more stream, if the node has plenty.
 pub fn descriptors() -> Result<Held> {
-    Held::if_plenty(DESCRIPTORS_PER_STREAM).ok_or(Error::FewDescriptors)
+    Held::if_plenty(1).ok_or(Error::FewDescriptors)
 }
 
 impl Growth {
     pub fn new(listener: Role, topic: Topic) -> Self {
-        let (wanted, arrivals, arrived, steps, descriptors) = Default::default();
-        Self { listener, topic, wanted, arrivals, arrived, steps, descriptors }
+        let (wanted, arrivals, notices, descriptors) = Default::default();
+        Self { listener, topic, wanted, arrivals, notices, descriptors }
     }
 
     pub fn streams_min(&self, view: &View) -> u8 {
@@ -103,41 +94,21 @@ impl Growth {
         if arrivals.len() > STREAMS_MAX.max(*self.wanted.borrow()).into() {
             arrivals.pop_first();
         }
-        self.arrived.notify_one();
     }
 
-    /// Never returns if none comes, and the link then falls silent.
-    pub async fn take(&self, number: u32) -> Stream {
-        loop {
-            if let Some((stream, held)) = self.arrivals.lock().remove(&number) {
-                self.descriptors.lock().push(held);
-                return stream;
-            }
-            self.arrived.notified().await;
-        }
+    /// If it never comes, the link falls silent.
+    pub fn take(&self, number: u32) -> Option<Stream> {
+        let (stream, held) = self.arrivals.lock().remove(&number)?;
+        self.descriptors.lock().push(held);
+        Some(stream)
     }
 
+    /// It leaves in the link's next turn.
     pub fn say(&self, notice: Notice) {
-        self.steps.lock().push(Step::Say(notice));
+        self.notices.lock().push_back(notice);
     }
 
-    pub fn append(&self, stream: WriteHalf) {
-        self.steps.lock().push(Step::Append(stream));
-    }
-
-    /// Carries out [`Self::say`] and [`Self::append`], in order. Call it between frames.
-    pub async fn write_to(&self, writer: &mut Writer) {
-        let steps = std::mem::take(&mut *self.steps.lock());
-        for step in steps {
-            match step {
-                Step::Append(stream) => writer.append(stream),
-                Step::Say(notice) => {
-                    writer.write(notice.frame().into_pieces().into_iter()).await;
-                    if let Notice::Use(count) = notice {
-                        writer.use_streams(count as usize);
-                    }
-                }
-            }
-        }
+    pub fn next_notice(&self) -> Option<Notice> {
+        self.notices.lock().pop_front()
     }
 }

@@ -109,7 +109,7 @@ pub async fn greet(
 
 /// The listener's first half.
 pub async fn hear(stream: &mut (impl AsyncRead + Unpin), view: &View) -> Result<Purpose> {
-    let json = frame::read(stream, HELLO_BYTES_MAX, || ()).await?;
+    let json = frame::read(stream, HELLO_BYTES_MAX).await?;
     if weight(&json) > HELLO_WEIGHT_MAX {
         return Err(Error::TooLarge(json.len()));
     }
@@ -167,14 +167,14 @@ fn agree<T: PartialEq + ToString>(what: &'static str, caller: T, listener: T) ->
 
 async fn write(stream: &mut (impl AsyncWrite + Unpin), value: &impl Serialize) -> Result<()> {
     let json = Bytes::from(serde_json::to_vec(value).expect("all keys are strings"));
-    frame::write(stream, &Frame::new(vec![json])?.into_pieces()).await
+    frame::write(stream, &Frame::new(vec![json])?).await
 }
 
 async fn read<T: DeserializeOwned>(
     stream: &mut (impl AsyncRead + Unpin),
     bytes_max: usize,
 ) -> Result<T> {
-    let json = frame::read(stream, bytes_max, || ()).await?;
+    let json = frame::read(stream, bytes_max).await?;
     Ok(serde_json::from_slice(&json).map_err(|_| wire::Malformed)?)
 }
 

@@ -7,7 +7,7 @@ use config::{Cluster, Node, Role, Tuning};
 use membership::{Directory, View};
 use parking_lot::Mutex;
 use paxos::MemberId;
-use reactors::{Place, Reactors};
+use reactors::{Place, Pollers, Reactors, Seat};
 use rustls::ServerConfig;
 use serde_json::Value;
 use tokio::sync::watch;
@@ -35,7 +35,7 @@ pub struct Identity {
 /// Threads are started when they are first needed.
 #[derive(Default)]
 struct Shared {
-    links: OnceLock<Reactors>,
+    links: Mutex<Option<Pollers>>,
     calling: OnceLock<Reactors>,
     allowances: Mutex<HashMap<MemberId, Arc<Allowance>>>,
     dismissals: watch::Sender<Dismissals>,
@@ -53,12 +53,11 @@ impl Identity {
     }
 
     /// Where a new link runs. Links may use as many threads as the first caller's runtime has.
-    pub(crate) fn next_place(&self) -> Place {
-        let start = || match tokio::runtime::Handle::current().metrics().num_workers() {
-            1 => Reactors::none(),
-            threads => start_threads("links", threads),
-        };
-        self.shared.links.get_or_init(start).next_place()
+    pub(crate) fn seat_for_link(&self) -> Result<Arc<Seat>> {
+        let mut links = self.shared.links.lock();
+        let threads = tokio::runtime::Handle::current().metrics().num_workers();
+        let pollers = links.take().map_or_else(|| Pollers::start("links", threads), Ok)?;
+        Ok(links.insert(pollers).seat())
     }
 
     /// Where this node's calls shake hands. An acceptor can make it call again and again, and that

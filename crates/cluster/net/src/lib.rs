@@ -19,7 +19,6 @@ mod backoff;
 mod cancellations;
 mod cert_identity;
 mod congestion;
-mod delay;
 mod dial;
 mod dismissal;
 mod error;
@@ -38,14 +37,18 @@ mod outbox;
 mod peer;
 pub mod pki;
 mod port;
+mod pump;
+mod read_ahead;
 mod release;
 mod renewal;
 mod resolver;
+mod session;
 mod short_chains;
 mod sightings;
 mod silence;
 mod stripes;
 mod tls;
+mod upkeep;
 mod view;
 mod width;
 
@@ -76,7 +79,7 @@ pub use view::{DIRECTORY_FILE, decode_directory, intact_directory, load_view};
 #[cfg(feature = "fuzz")]
 pub mod decoders {
     pub use crate::cert_identity::CertIdentity;
-    pub use crate::frame::{Frame, read as read_frame};
+    pub use crate::frame::{Frame, Partial, read as read_frame};
     pub use crate::hello::{Purpose, greet, hear};
     pub use crate::renewal::Challenge;
     pub use crate::tls::Credentials;

@@ -1,4 +1,4 @@
-//! The bounded queue between whoever sends a message and the task that writes it.
+//! The bounded queue between whoever sends a message and the [`Pump`] that writes it.
 
 use std::collections::VecDeque;
 use std::marker::PhantomData;
@@ -6,20 +6,20 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use wire::Message;
 
 use crate::allowance::{Allowance, PAGE_TIME, REPLY_TIME};
-use crate::delay::FineTimer;
 use crate::frame::Frame;
-use crate::stripes::Writer;
+use crate::pump::Pump;
 use crate::{Error, Result, Segments};
 
 /// Four times a leader's default window, so only a peer that has stopped reading gets here.
 const QUEUE_BYTES_MAX: usize = 256 << 20;
 /// How much the writer takes at once. What it has taken no longer counts against the bound.
 const BURST_BYTES: usize = 1 << 20;
+/// Encrypting and sending this much takes about as long as waking another thread to do it.
+const DIRECT_BYTES_MAX: usize = 64 << 10;
 
 /// The sending end of a link.
 pub struct Sender<M> {
@@ -33,16 +33,13 @@ impl<M: Message> Sender<M> {
     /// Never blocks. The message is dropped if there is no connection, and the connection is
     /// broken if the peer has fallen too far behind.
     pub fn send(&self, message: M) {
-        self.outbox.push(Frame::new(wire::encode(message)));
+        self.outbox.push(Frame::of(message));
     }
 
     /// Like [`Self::send`], but a small message for an idle link is encrypted and sent by the calling
     /// thread. That saves a wake-up if it has only this one to send.
     pub fn send_directly(&self, message: M) {
-        let frame = Frame::new(wire::encode(message));
-        if !frame.as_ref().is_ok_and(|frame| self.outbox.try_write(frame)) {
-            self.outbox.push(frame);
-        }
+        self.outbox.push_and_tell(Frame::of(message), true);
     }
 
     pub fn is_connected(&self) -> bool {
@@ -79,8 +76,6 @@ impl<M> Clone for Sender<M> {
 #[derive(Default)]
 pub struct Outbox {
     state: Mutex<State>,
-    news: Notify,
-    failed: Notify,
     segments: Mutex<Segments>,
     /// That of an acceptor at the other end. Each frame pays for its reply.
     allowance: Option<Arc<Allowance>>,
@@ -97,12 +92,11 @@ enum State {
 
 #[derive(Default)]
 struct Queue {
-    frames: VecDeque<(Instant, Frame)>,
+    /// With an injected delay, each has the time at which it falls due.
+    frames: VecDeque<(Option<Instant>, Frame)>,
     bytes: usize,
-    /// An injected delay, and the timer that is set for the first frame.
-    delay: Option<(Duration, FineTimer)>,
-    /// Here while the link's task has nothing to write.
-    writer: Option<Writer>,
+    delay: Duration,
+    pump: Option<Arc<Pump>>,
 }
 
 /// Keeps an outbox open for the life of one connection.
@@ -119,135 +113,96 @@ impl Outbox {
 
     /// From now on frames are kept, and each falls due `delay` after it was sent.
     pub fn open(&self, delay: Duration) -> Opened<'_> {
-        let timer = (!delay.is_zero()).then(FineTimer::new).transpose();
-        *self.state.lock() = match timer {
-            Ok(timer) => State::Open(Queue { delay: Some(delay).zip(timer), ..Queue::default() }),
-            Err(error) => {
-                self.failed.notify_one();
-                State::Failed(error.into())
-            }
-        };
+        *self.state.lock() = State::Open(Queue { delay, ..Queue::default() });
         Opened(self)
     }
 
-    fn try_write(&self, frame: &Frame) -> bool {
-        let mut state = self.state.lock();
-        let State::Open(Queue { frames, writer: Some(writer), .. }) = &mut *state else {
-            return false;
-        };
-        let is_taken = frames.is_empty() && writer.try_write(frame.pieces());
-        self.allowance().filter(|_| is_taken).inspect(|it| it.credit(REPLY_TIME));
-        is_taken
-    }
-
-    fn push(&self, frame: Result<Frame>) {
-        let mut state = self.state.lock();
-        let State::Open(queue) = &mut *state else { return };
-        self.allowance().inspect(|it| it.credit(REPLY_TIME));
-        match frame.and_then(|frame| queue.push(frame)) {
-            Ok(()) if queue.frames.len() == 1 => match &queue.delay {
-                Some((delay, timer)) => timer.set(*delay),
-                None => self.news.notify_one(),
-            },
-            Ok(()) => {}
-            Err(error) => {
-                *state = State::Failed(error);
-                self.failed.notify_one();
-            }
-        }
-    }
-}
-
-impl Queue {
-    fn push(&mut self, frame: Frame) -> Result<()> {
-        self.bytes += frame.weight();
-        let delay = self.delay.as_ref().map_or(Duration::ZERO, |(delay, _)| *delay);
-        self.frames.push_back((Instant::now() + delay, frame));
-        if self.bytes > QUEUE_BYTES_MAX { Err(Error::Overflow) } else { Ok(()) }
-    }
-
-    fn take_due(&mut self) -> Vec<Frame> {
-        let (mut burst, now) = (Vec::new(), Instant::now());
-        let enough = self.bytes.saturating_sub(BURST_BYTES);
-        while self.bytes > enough
-            && let Some((_, frame)) = self.frames.pop_front_if(|(due, _)| *due <= now)
-        {
-            self.bytes -= frame.weight();
-            burst.push(frame);
-        }
-        if burst.is_empty()
-            && let Some(((_, timer), (due, _))) = self.delay.as_ref().zip(self.frames.front())
-        {
-            timer.set(*due - now);
-        }
-        burst
-    }
-}
-
-impl Opened<'_> {
-    /// For what the link itself has to say.
-    pub fn push(&self, frame: Frame) {
-        self.0.push(Ok(frame));
+    pub fn push(&self, frame: Result<Frame>) {
+        self.push_and_tell(frame, false);
     }
 
     pub fn count(&self, new: Segments) {
-        let mut total = self.0.segments.lock();
+        let mut total = self.segments.lock();
         total.sent = total.sent.saturating_add(new.sent);
         total.resent = total.resent.saturating_add(new.resent);
     }
 
-    /// Waits until some frames are due.
-    pub async fn next_burst(&self) -> Result<Vec<Frame>> {
-        loop {
-            let (burst, delay) = match &mut *self.0.state.lock() {
-                State::Open(queue) => {
-                    queue.delay.iter_mut().for_each(|(_, timer)| timer.follow_task());
-                    (queue.take_due(), queue.delay.clone())
-                }
-                _ => (Vec::new(), None),
-            };
-            match delay {
-                _ if !burst.is_empty() => return Ok(burst),
-                Some((_, timer)) => timer.fired().await?,
-                None => self.0.news.notified().await,
-            }
+    /// Moves frames that are due to `burst`. Returns when the next one is, if any is left: nobody
+    /// tells the pump of that, or of those behind it.
+    pub fn take_due(&self, now: Instant, burst: &mut VecDeque<Frame>) -> Result<Option<Instant>> {
+        let mut state = self.state.lock();
+        let State::Open(Queue { frames, bytes, .. }) = &mut *state else {
+            return Err(state.take_failure().unwrap_or(Error::Closed));
+        };
+        let enough = bytes.saturating_sub(BURST_BYTES);
+        while *bytes > enough
+            && let Some((_, frame)) = frames.pop_front_if(|(due, _)| *due <= Some(now))
+        {
+            *bytes -= frame.weight();
+            burst.push_back(frame);
         }
+        Ok(frames.front().map(|(due, _)| due.unwrap_or(now)))
     }
 
-    /// Leaves `writer` to [`Sender::send_directly`] until a frame has been queued.
-    pub async fn lend(&self, writer: Writer) -> Writer {
-        match &mut *self.0.state.lock() {
-            State::Open(queue) if queue.delay.is_none() && queue.frames.is_empty() => {
-                queue.writer = Some(writer);
-            }
-            _ => return writer,
-        }
-        loop {
-            self.0.news.notified().await;
-            if let State::Open(queue) = &mut *self.0.state.lock()
-                && let Some(writer) = queue.writer.take_if(|_| !queue.frames.is_empty())
-            {
-                return writer;
-            }
-        }
+    /// Fails if a frame could not be queued.
+    pub fn check(&self) -> Result<()> {
+        self.state.lock().take_failure().map_or(Ok(()), Err)
     }
 
-    /// Returns once a frame could not be queued.
-    pub async fn failure(&self) -> Error {
-        loop {
-            self.0.failed.notified().await;
-            let mut state = self.0.state.lock();
-            match std::mem::take(&mut *state) {
-                State::Failed(error) => return error,
-                // The signal was left over from an earlier connection.
-                other => *state = other,
-            }
+    fn push_and_tell(&self, frame: Result<Frame>, may_write: bool) {
+        let mut state = self.state.lock();
+        let State::Open(queue) = &mut *state else { return };
+        self.allowance().inspect(|it| it.credit(REPLY_TIME));
+        let pushed = frame.and_then(|frame| queue.push(frame));
+        if pushed.is_ok() && queue.frames.len() > 1 {
+            return;
+        }
+        let (pump, is_small) = (queue.pump.clone(), queue.bytes <= DIRECT_BYTES_MAX);
+        let due = pushed.unwrap_or_else(|error| {
+            *state = State::Failed(error);
+            None
+        });
+        drop(state);
+        match (pump, due) {
+            (Some(pump), Some(due)) => pump.seat().wake_by(due),
+            (Some(pump), None) if may_write && is_small => pump.write_now(),
+            (Some(pump), None) => pump.seat().wake(),
+            (None, _) => {}
+        }
+    }
+}
+
+impl State {
+    fn take_failure(&mut self) -> Option<Error> {
+        match std::mem::take(self) {
+            Self::Failed(error) => return Some(error),
+            other => *self = other,
+        }
+        None
+    }
+}
+
+impl Queue {
+    fn push(&mut self, frame: Frame) -> Result<Option<Instant>> {
+        let due = (!self.delay.is_zero()).then(|| Instant::now() + self.delay);
+        self.bytes += frame.weight();
+        self.frames.push_back((due, frame));
+        if self.bytes > QUEUE_BYTES_MAX { Err(Error::Overflow) } else { Ok(due) }
+    }
+}
+
+impl Opened<'_> {
+    /// `pump` is told of new frames from now on. Its first turn finds the earlier ones.
+    pub fn attach(&self, pump: Arc<Pump>) {
+        if let State::Open(queue) = &mut *self.0.state.lock() {
+            queue.pump = Some(pump);
         }
     }
 }
 
 impl Drop for Opened<'_> {
     fn drop(&mut self) {
-        *self.0.state.lock() = State::Closed;
+        let former = std::mem::take(&mut *self.0.state.lock());
+        drop(former);
     }
 }

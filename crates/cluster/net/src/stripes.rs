@@ -1,26 +1,20 @@
-//! One ordered byte stream, dealt in turn over several connections.
+//! One ordered byte stream, dealt in turn over several TLS connections.
 //!
-//! A WAN often caps each TCP connection far below the link, and one core encrypts and sends little
-//! more than a standby's feed. Both ends move to the next connection after the same number of
-//! bytes, so order needs no sequence numbers. Each connection has a task of its own to write it,
-//! but a few bytes for an idle one are written on the spot. Reading costs less, and one task serves
-//! them in turn.
+//! A WAN often caps each TCP connection far below the link. Both ends move to the next connection
+//! after the same number of bytes, so order needs no sequence numbers. Nothing here waits.
 
-use std::io;
-use std::pin::Pin;
+use std::collections::VecDeque;
+use std::io::{BufRead, ErrorKind, IoSlice, Write};
+use std::net::TcpStream;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
 
-use bytes::Bytes;
-use futures_util::FutureExt;
-use futures_util::future::BoxFuture;
-use parking_lot::Mutex;
-use reactors::Place;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf, ReadHalf};
-use tokio::sync::mpsc;
-use tokio::task::JoinSet;
+use reactors::{Seat, Watched};
 
-use crate::{Error, Result, frame};
+use crate::frame::Frame;
+use crate::link::{SOCKET_CALL_BYTES, Stream};
+use crate::loss::{Flow, LossMonitor};
+use crate::read_ahead::ReadAhead;
+use crate::{Error, Result};
 
 /// Small beside a socket's buffer, and a whole number of TLS records.
 const STRIPE_BYTES: usize = 256 << 10;
@@ -30,38 +24,29 @@ const STRIPE_BYTES: usize = 256 << 10;
 const STRIPES_PER_WINDOW: usize = 16;
 const STRIPE_BYTES_MIN: usize = 2 << 10;
 
-/// How many stripes may wait for one connection: enough to keep its task busy.
-const QUEUED_STRIPES_MAX: usize = 4;
-
-/// Encrypting and sending this much takes about as long as waking another thread to do it.
-const DIRECT_BYTES_MAX: usize = 64 << 10;
-
-pub struct Reader<S> {
-    streams: Vec<ReadHalf<S>>,
-    cursor: Cursor,
-}
-
-pub struct Writer {
+pub struct Stripes {
     connections: Vec<Connection>,
-    cursor: Cursor,
-    place: Place,
-    /// One for each connection.
-    tasks: JoinSet<()>,
-    failures: mpsc::Sender<Error>,
+    reading: Cursor,
+    writing: Cursor,
+    /// Frames that are not yet wholly encrypted, and how much of the first one is.
+    pub outgoing: VecDeque<Frame>,
+    sealed_bytes: usize,
+    /// The width from the end of those frames on.
+    next_width: Option<usize>,
+    /// Whether a socket has had no room for all of a stripe.
+    has_unsent: bool,
 }
 
 struct Connection {
-    /// Each unfinished write holds a clone. It takes the stream out, and returns it only on success.
-    stream: Arc<Mutex<Option<WriteHalf>>>,
-    /// To the task that finishes writes, in order.
-    queue: mpsc::Sender<Write>,
+    socket: Arc<Watched>,
+    ahead: ReadAhead,
+    /// It holds at most one stripe that the socket has not taken.
+    tls: rustls::Connection,
+    /// How much rustls has decrypted and still holds, and whether the peer said that no more follows.
+    plaintext_bytes: usize,
+    has_ended: bool,
+    monitor: LossMonitor,
 }
-
-pub type WriteHalf = Box<dyn AsyncWrite + Send + Unpin>;
-type Write = BoxFuture<'static, Result<()>>;
-
-/// Hears from the tasks that write.
-pub struct Failures(mpsc::Receiver<Error>);
 
 struct Cursor {
     /// The size of the next stripe, for each stream in use. Those are always the first ones.
@@ -70,18 +55,173 @@ struct Cursor {
     bytes_left: usize,
 }
 
-/// Both ends must list the streams in the same order. The first is written at `place`, and the
-/// others at the places after it.
-pub fn split<S: AsyncRead + AsyncWrite + Send + 'static>(
-    streams: Vec<S>,
-    place: &Place,
-) -> (Reader<S>, Writer, Failures) {
-    let ((failures, failed), width) = (mpsc::channel(1), streams.len());
-    let (connections, tasks, place) = (Vec::new(), JoinSet::new(), place.clone());
-    let mut reader = Reader { streams: Vec::new(), cursor: Cursor::new(width) };
-    let mut writer = Writer { connections, cursor: Cursor::new(width), place, tasks, failures };
-    streams.into_iter().for_each(|stream| writer.append(reader.append(stream)));
-    (reader, writer, Failures(failed))
+impl Stripes {
+    /// Both ends must list the streams in the same order.
+    pub fn new(streams: Vec<Stream>, seat: &Seat) -> Result<Self> {
+        let [reading, writing] = [streams.len(); 2].map(Cursor::new);
+        let connections = streams.into_iter().map(|it| Connection::new(it, seat));
+        let (outgoing, sealed_bytes, next_width, has_unsent) = Default::default();
+        let connections = connections.collect::<Result<_>>()?;
+        Ok(Self { connections, reading, writing, outgoing, sealed_bytes, next_width, has_unsent })
+    }
+
+    /// It is not used before a change of width says so.
+    pub fn append(&mut self, stream: Stream, seat: &Seat) -> Result<()> {
+        self.connections.push(Connection::new(stream, seat)?);
+        Ok(())
+    }
+
+    /// Call it at the same byte as [`Self::write_next_to`]. The `count` is the peer's word.
+    pub fn read_next_from(&mut self, count: usize) -> Result<()> {
+        if !(1..=self.connections.len()).contains(&count) {
+            return Err(wire::Malformed.into());
+        }
+        self.reading.resize(count);
+        Ok(())
+    }
+
+    /// What follows the frames that are now outgoing is dealt over the first `count` streams.
+    /// Add no frame until those have gone.
+    pub fn write_next_to(&mut self, count: usize) {
+        assert!((1..=self.connections.len()).contains(&count));
+        self.next_width = Some(count);
+    }
+
+    pub fn has_input(&self) -> bool {
+        let it = &self.connections[self.reading.stream];
+        it.plaintext_bytes > 0 || it.has_ended || !it.ahead.is_empty() || it.socket.is_readable()
+    }
+
+    /// Offers the next plaintext to `take`, which returns how much it has used. If there is none,
+    /// this decrypts up to a record's worth of input instead. Returns whether it read the socket.
+    pub fn read(&mut self, take: impl FnOnce(&[u8]) -> Result<usize>) -> Result<bool> {
+        let connection = &mut self.connections[self.reading.stream];
+        if connection.plaintext_bytes == 0 {
+            return connection.decrypt();
+        }
+        let mut reader = connection.tls.reader();
+        let bytes = reader.fill_buf()?;
+        let taken = take(&bytes[..bytes.len().min(self.reading.bytes_left)])?;
+        reader.consume(taken);
+        connection.plaintext_bytes -= taken;
+        self.reading.advance(taken);
+        Ok(false)
+    }
+
+    /// Offers the sockets what they had no room for. The peer may be waiting for any of them.
+    pub fn flush(&mut self) -> Result<()> {
+        if std::mem::take(&mut self.has_unsent) {
+            for connection in &mut self.connections {
+                self.has_unsent |= !connection.flush()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Encrypts and sends up to a stripe of the outgoing frames. False if its stream has no room.
+    pub fn write(&mut self) -> Result<bool> {
+        let connection = &mut self.connections[self.writing.stream];
+        if self.has_unsent && connection.tls.wants_write() {
+            return Ok(false);
+        }
+        let (mut skip, mut room) = (self.sealed_bytes, self.writing.bytes_left);
+        let mut slices = Vec::new();
+        for piece in self.outgoing.iter().flat_map(Frame::pieces) {
+            let rest = piece.get(skip..).unwrap_or_default();
+            skip = skip.saturating_sub(piece.len());
+            slices.extend((!rest.is_empty()).then(|| IoSlice::new(&rest[..rest.len().min(room)])));
+            room = room.saturating_sub(rest.len());
+            if room == 0 {
+                break;
+            }
+        }
+        // rustls takes less only when it refuses to encrypt any more.
+        let bytes = self.writing.bytes_left - room;
+        if connection.tls.writer().write_vectored(&slices)? < bytes {
+            return Err(Error::Closed);
+        }
+        self.has_unsent |= !connection.flush()?;
+        self.writing.advance(bytes);
+        self.sealed_bytes += bytes;
+        while let Some(frame) = self.outgoing.pop_front_if(|it| it.bytes() <= self.sealed_bytes) {
+            self.sealed_bytes -= frame.bytes();
+        }
+        if let Some(count) = self.next_width.take_if(|_| self.outgoing.is_empty()) {
+            self.writing.resize(count);
+        }
+        Ok(true)
+    }
+
+    pub fn sockets(&self) -> impl ExactSizeIterator<Item = &TcpStream> {
+        self.connections.iter().map(|it| it.socket.tcp())
+    }
+
+    /// A socket that has failed is left out, and is for reading and writing to report.
+    pub fn sample(&mut self) -> Vec<Flow> {
+        self.connections.iter_mut().flat_map(|it| it.monitor.flow(it.socket.tcp())).collect()
+    }
+}
+
+impl Connection {
+    fn new(stream: Stream, seat: &Seat) -> Result<Self> {
+        let (socket, mut tls): (_, rustls::Connection) = match stream {
+            Stream::Client(it) => {
+                let (socket, tls) = it.into_inner();
+                (socket, tls.into())
+            }
+            Stream::Server(it) => {
+                let (socket, tls) = it.into_inner();
+                (socket, tls.into())
+            }
+        };
+        tls.set_buffer_limit(None);
+        let ((tcp, ahead), monitor) = (socket.0.into_parts()?, LossMonitor::default());
+        let socket = seat.watch(tcp)?;
+        let mut own = Self { socket, ahead, tls, plaintext_bytes: 0, has_ended: false, monitor };
+        own.process_records().map(|()| own)
+    }
+
+    fn decrypt(&mut self) -> Result<bool> {
+        if self.has_ended {
+            return Err(Error::Closed);
+        }
+        let must_read = self.ahead.is_empty();
+        if must_read {
+            let mut read = Ok(0);
+            self.ahead.fill(SOCKET_CALL_BYTES, |room| {
+                read = self.socket.read(room);
+                *read.as_ref().unwrap_or(&0)
+            });
+            match read {
+                Ok(0) => return Err(Error::Closed),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
+                read => _ = read?,
+            }
+        }
+        self.tls.read_tls(&mut self.ahead)?;
+        self.process_records()?;
+        Ok(must_read)
+    }
+
+    fn process_records(&mut self) -> Result<()> {
+        // As an error of the socket, like any other way in which the peer may break off.
+        let state = self.tls.process_new_packets().map_err(std::io::Error::other)?;
+        self.plaintext_bytes = state.plaintext_bytes_to_read();
+        self.has_ended = state.peer_has_closed();
+        Ok(())
+    }
+
+    /// Returns whether the socket has taken all.
+    fn flush(&mut self) -> Result<bool> {
+        while self.tls.wants_write() {
+            match self.tls.write_tls(&mut self.socket.tcp()) {
+                Ok(0) => return Err(Error::Closed),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
+                written => _ = written?,
+            }
+        }
+        Ok(true)
+    }
 }
 
 impl Cursor {
@@ -94,163 +234,17 @@ impl Cursor {
         (self.stream, self.bytes_left) = (0, STRIPE_BYTES);
     }
 
-    fn turn(&mut self) {
-        let last = &mut self.stripe_bytes[self.stream];
-        *last = STRIPE_BYTES.min(*last + *last / STRIPES_PER_WINDOW);
-        self.stream = (self.stream + 1) % self.stripe_bytes.len();
-        self.bytes_left = self.stripe_bytes[self.stream];
-    }
-}
-
-impl<S: AsyncRead + AsyncWrite + Send + 'static> Reader<S> {
-    /// It is not read before [`Self::use_streams`] says so. Returns the half for the writer.
-    pub fn append(&mut self, stream: S) -> WriteHalf {
-        let (reading, writing) = tokio::io::split(stream);
-        self.streams.push(reading);
-        Box::new(writing)
-    }
-
-    /// Call it at the same byte as [`Writer::use_streams`]. The `count` is the peer's word.
-    pub fn use_streams(&mut self, count: usize) -> Result<()> {
-        if !(1..=self.streams.len()).contains(&count) {
-            return Err(wire::Malformed.into());
+    fn advance(&mut self, bytes: usize) {
+        // A single stream has no boundaries at which a write would have to be cut in two.
+        if self.stripe_bytes.len() == 1 {
+            return;
         }
-        self.cursor.resize(count);
-        Ok(())
-    }
-}
-
-impl<S: AsyncRead> AsyncRead for Reader<S> {
-    fn poll_read(
-        self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        buf: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        let Self { streams, cursor } = self.get_mut();
-        if cursor.bytes_left == 0 {
-            cursor.turn();
+        self.bytes_left -= bytes;
+        if self.bytes_left == 0 {
+            let last = &mut self.stripe_bytes[self.stream];
+            *last = STRIPE_BYTES.min(*last + *last / STRIPES_PER_WINDOW);
+            self.stream = (self.stream + 1) % self.stripe_bytes.len();
+            self.bytes_left = self.stripe_bytes[self.stream];
         }
-        let mut stripe = (&mut streams[cursor.stream]).take(cursor.bytes_left as u64);
-        ready!(Pin::new(&mut stripe).poll_read(cx, buf))?;
-        cursor.bytes_left = stripe.limit() as usize;
-        Poll::Ready(Ok(()))
-    }
-}
-
-impl Writer {
-    pub fn append(&mut self, stream: WriteHalf) {
-        let (queue, mut writes) = mpsc::channel::<Write>(QUEUED_STRIPES_MAX);
-        let failures = self.failures.clone();
-        self.tasks.spawn(self.place.neighbour(self.connections.len()).run(async move {
-            while let Some(write) = writes.recv().await {
-                if let Err(error) = write.await {
-                    _ = failures.try_send(error);
-                    return;
-                }
-            }
-        }));
-        self.connections.push(Connection { stream: Arc::new(Mutex::new(Some(stream))), queue });
-    }
-
-    /// What follows is dealt over the first `count` streams, beginning with the first.
-    pub fn use_streams(&mut self, count: usize) {
-        assert!((1..=self.connections.len()).contains(&count));
-        self.cursor.resize(count);
-    }
-
-    pub async fn write(&mut self, pieces: impl Iterator<Item = Bytes>) {
-        let mut stripe = Vec::new();
-        for mut piece in pieces {
-            while piece.len() >= self.cursor.bytes_left {
-                stripe.push(piece.split_to(self.cursor.bytes_left));
-                self.connections[self.cursor.stream].write(std::mem::take(&mut stripe)).await;
-                self.cursor.turn();
-            }
-            self.cursor.bytes_left -= piece.len();
-            stripe.extend((!piece.is_empty()).then_some(piece));
-        }
-        if !stripe.is_empty() {
-            self.connections[self.cursor.stream].write(stripe).await;
-        }
-    }
-
-    /// Takes all of `pieces` or none, and returns which. It needs no runtime, and never waits.
-    pub fn try_write(&mut self, pieces: &[Bytes]) -> bool {
-        let (Cursor { stream, bytes_left, .. }, bytes) = (&mut self.cursor, length(pieces));
-        let is_taken = bytes < *bytes_left && self.connections[*stream].try_write(pieces);
-        if is_taken {
-            *bytes_left -= bytes;
-        }
-        is_taken
-    }
-}
-
-impl Connection {
-    /// May never return if the connection has failed, which [`Failures::first`] tells.
-    async fn write(&mut self, stripe: Vec<Bytes>) {
-        if !self.try_write(&stripe) && self.queue.send(self.prepare(stripe)).await.is_err() {
-            std::future::pending().await
-        }
-    }
-
-    fn try_write(&mut self, stripe: &[Bytes]) -> bool {
-        let is_idle = Arc::get_mut(&mut self.stream).is_some();
-        if !is_idle || length(stripe) > DIRECT_BYTES_MAX {
-            return false;
-        }
-        let mut write = self.prepare(stripe.to_vec());
-        // An idle connection's queue has room, unless it has failed already.
-        match (&mut write).now_or_never() {
-            Some(Ok(())) => {}
-            Some(failure) => _ = self.queue.try_send(std::future::ready(failure).boxed()),
-            None => _ = self.queue.try_send(write),
-        }
-        true
-    }
-
-    fn prepare(&self, stripe: Vec<Bytes>) -> Write {
-        let home = self.stream.clone();
-        Box::pin(async move {
-            let mut stream = home.lock().take().ok_or(Error::Closed)?;
-            frame::write(&mut stream, &stripe).await?;
-            *home.lock() = Some(stream);
-            Ok(())
-        })
-    }
-}
-
-fn length(pieces: &[Bytes]) -> usize {
-    pieces.iter().map(Bytes::len).sum()
-}
-
-impl Failures {
-    /// Never returns once the writer has been dropped: whoever did that has the reason.
-    pub async fn first(mut self) -> Error {
-        match self.0.recv().await {
-            Some(error) => error,
-            None => std::future::pending().await,
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use reactors::Reactors;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn a_direct_write_that_does_not_fit_is_finished_by_the_task_and_none_overtakes_it() {
-        let (near, mut far) = tokio::io::duplex(4);
-        let place = Reactors::none().next_place();
-        let (_reader, mut writer, failures) = split(vec![near], &place);
-        let taken = ["ab", "cdef", "!"].map(|piece| writer.try_write(&[piece.into()]));
-        assert_eq!(taken, [true, true, false]);
-        writer.write(["gh".into()].into_iter()).await;
-        assert_eq!(&far.read_u64().await.unwrap().to_be_bytes(), b"abcdefgh");
-
-        drop(far);
-        assert!(writer.try_write(&["lost".into()]));
-        assert!(matches!(failures.first().await, Error::Io(_)));
     }
 }

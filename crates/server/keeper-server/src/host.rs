@@ -94,7 +94,7 @@ pub async fn prepare<M: StateMachine>(
     let host = Host(Arc::new(Shared {
         account: account.clone(),
         shards: RwLock::default(),
-        forwarder: Forwarder::new(&identity),
+        forwarder: Forwarder::new(&identity)?,
         keyring: keyring.clone(),
         recorder: trail::Recorder::default(),
         confirmations: Confirmations::default(),

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use config::Role;
 use futures_util::FutureExt;
 use net::decoders::{
-    CertIdentity, Challenge, Credentials, Frame, Purpose, greet, hear, read_frame,
+    CertIdentity, Challenge, Credentials, Frame, Partial, Purpose, greet, hear, read_frame,
 };
 use net::pki;
 use tokio::io::{join, sink};
@@ -18,7 +18,20 @@ pub const FRAMES: Target = Target {
     seeds: || vec![[frame(b""), frame(b"one"), frame(&[7; 300])].concat()],
     feed: |mut input| {
         while !input.is_empty() {
-            if read_frame(&mut input, Frame::BYTES_MAX, || ()).now_or_never().unwrap().is_err() {
+            // As an open link reads it, in pieces.
+            let (mut rest, mut partial) = (input, Partial::default());
+            let pieced = loop {
+                match partial.extend(&rest[..rest.len().min(7)], Frame::BYTES_MAX) {
+                    Ok(0) | Err(_) => break None,
+                    Ok(taken) => rest = &rest[taken..],
+                }
+                if let Some(body) = partial.finish() {
+                    break Some(body);
+                }
+            };
+            let whole = read_frame(&mut input, Frame::BYTES_MAX).now_or_never().unwrap().ok();
+            assert_eq!(pieced, whole);
+            if whole.is_none() {
                 return false;
             }
         }

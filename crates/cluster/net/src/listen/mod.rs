@@ -11,8 +11,9 @@ use tokio::task::JoinSet;
 use wire::Message;
 
 use crate::cert_identity::CertIdentity;
+use crate::pump::Deliver;
 use crate::{Error, Identity, Port, Result, Sender, Topic};
-use server::{Reader, Route, Routes, Server};
+use server::{Route, Routes, Server};
 
 /// Dropping it closes the port and every connection.
 #[must_use = "the port closes when this is dropped"]
@@ -50,8 +51,8 @@ pub async fn listen(
 }
 
 impl Listener {
-    /// Gives keepers' messages about `topic` to `on_message`, which must not block, with the
-    /// keeper's name and a sender that replies on the same link.
+    /// Gives keepers' messages about `topic` to `on_message`, with the keeper's name and a sender
+    /// that replies on the same link. As for [`dial`](crate::dial), it must neither block nor spawn.
     pub fn serve<In: Message + 'static, Out: Message + 'static>(
         &self,
         topic: Topic,
@@ -93,7 +94,7 @@ impl Service {
         on_hangup: impl Fn(&str) + Send + Sync + 'static,
     ) -> Self {
         let on_message = Arc::new(on_message);
-        let open = Arc::new(move |keeper: Arc<str>, outbox| -> Reader {
+        let open = Arc::new(move |keeper: Arc<str>, outbox| -> Deliver {
             let (on_message, replies) = (on_message.clone(), Sender::new(outbox, JoinSet::new()));
             Box::new(move |frame| {
                 on_message(&keeper, wire::decode(frame)?, &replies);

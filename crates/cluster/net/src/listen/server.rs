@@ -6,13 +6,11 @@ use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use config::Role;
 use descriptors::{Held, Use};
 use futures_util::future::BoxFuture;
 use membership::View;
 use parking_lot::Mutex;
-use reactors::Place;
 use serde_json::Value;
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, watch};
@@ -24,6 +22,7 @@ use crate::growth::{self, Growth};
 use crate::hello::{self, Part, Purpose, Topic};
 use crate::link::{self, End, HANDSHAKE_TIMEOUT, Link, SOCKET_CALL_BYTES, Stream};
 use crate::outbox::Outbox;
+use crate::pump::Deliver;
 use crate::{Error, Identity, Occupant, Port, PortRules, Result, Room, Visit, accept_tls, lives};
 
 /// A refused caller tries again at once, and must not be able to fill the disk with log lines.
@@ -38,7 +37,6 @@ const RULES: PortRules = PortRules {
 type StatusSource = Box<dyn Fn() -> Value + Send + Sync>;
 
 type RequestHandler = Box<dyn Fn(CertIdentity, Value) -> BoxFuture<'static, Value> + Send + Sync>;
-pub type Reader = Box<dyn FnMut(Bytes) -> Result<()> + Send>;
 
 /// The calling keeper's name, and the number that it drew.
 type LinkId = (Arc<str>, u64);
@@ -73,7 +71,7 @@ pub struct Routes {
 #[derive(Clone)]
 pub struct Route {
     /// Makes the reader of a new link, given the caller's name and the way back.
-    pub open: Arc<dyn Fn(Arc<str>, Arc<Outbox>) -> Reader + Send + Sync>,
+    pub open: Arc<dyn Fn(Arc<str>, Arc<Outbox>) -> Deliver + Send + Sync>,
     pub on_hangup: Arc<dyn Fn(&str) + Send + Sync>,
     pub alive: watch::Receiver<()>,
 }
@@ -182,9 +180,8 @@ impl Server {
         match admitted {
             Some(Admitted::ToNewLink(Caller { name, part, route })) => {
                 let Some(streams) = self.gather(&name, &part, stream) else { return Ok(()) };
-                let (place, growth) = (self.identity.next_place(), self.list_link(&name, &part));
-                let link = self.run_link(name.clone(), route, place.clone(), streams, growth);
-                let error = place.run(link).await;
+                let growth = self.list_link(&name, &part);
+                let error = self.run_link(name.clone(), route, streams, growth).await;
                 tracing::info!("the connection from {name} ended: {error}");
             }
             Some(Admitted::ToOpenLink { growth, number, held }) => {
@@ -220,7 +217,6 @@ impl Server {
         self: Arc<Self>,
         keeper: Arc<str>,
         mut route: Route,
-        place: Place,
         streams: Vec<Stream>,
         growth: Arc<Growth>,
     ) -> Error {
@@ -230,7 +226,7 @@ impl Server {
         let error = tokio::select! {
             biased;
             _ = route.alive.changed() => return Error::Closed,
-            error = link.run(&place, streams, reader) => error,
+            error = link.run(streams, reader) => error,
         };
         if matches!(error, Error::Closed | Error::Io(_)) {
             (route.on_hangup)(&keeper);
@@ -253,9 +249,8 @@ impl Server {
     async fn handshake(&self, tcp: TcpStream, visit: Visit) -> Result<(Greeted, Guest)> {
         link::tune(&tcp)?;
         let config = self.identity.keyring.now().peer_port.clone();
-        let mut stream = accept_tls(config, tcp, visit, SOCKET_CALL_BYTES).await?;
-        let (_, session) = stream.get_mut();
-        session.set_buffer_limit(Some(SOCKET_CALL_BYTES));
+        let stream = accept_tls(config, tcp, visit, SOCKET_CALL_BYTES).await?;
+        let (_, session) = stream.get_ref();
         let cert = CertIdentity::of_peer(session)?;
         let (mut stream, view) = (Stream::from(stream), self.identity.view());
         // The layout has room for keepers' links.

@@ -1,6 +1,5 @@
 //! A stranger's TLS handshake, with bounds on what it may send.
 
-use std::cell::RefCell;
 use std::io::{self, ErrorKind, IoSlice};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::pin::Pin;
@@ -15,6 +14,7 @@ use tokio_rustls::server::TlsStream;
 
 use super::Visit;
 use crate::allowance::TakingTurns;
+use crate::read_ahead::ReadAhead;
 
 /// An honest hello is one record of up to 2 KiB.
 const HELLO: Amount = Amount { bytes: 8 << 10, records: 16 };
@@ -24,21 +24,11 @@ const HANDSHAKE: Amount = Amount { bytes: 40 << 10, records: 96 };
 /// A record's type, version and length.
 const HEADER_BYTES: usize = 5;
 
-/// Several streams of a link may each have bytes unread at once.
-const SPARE_BUFFERS_MAX: usize = 8;
-
-thread_local! {
-    /// Lent to one socket after another, and so still in the processor's cache.
-    static SPARE_BUFFERS: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
-}
-
 /// A socket that reads ahead, though not for a stranger.
 pub struct Buffered {
     socket: reactors::Socket,
     buffer_bytes: usize,
-    /// Empty unless some of it is unread.
-    buffer: Vec<u8>,
-    unread: std::ops::Range<usize>,
+    ahead: ReadAhead,
     stranger: Option<Stranger>,
 }
 
@@ -80,8 +70,12 @@ pub async fn accept_tls(
 
 impl Buffered {
     pub(crate) fn new(tcp: TcpStream, buffer_bytes: usize) -> Self {
-        let (socket, buffer) = (reactors::Socket::new(tcp), Vec::new());
-        Self { socket, buffer_bytes, buffer, unread: 0..0, stranger: None }
+        let (socket, ahead) = (reactors::Socket::new(tcp), ReadAhead::default());
+        Self { socket, buffer_bytes, ahead, stranger: None }
+    }
+
+    pub(crate) fn into_parts(self) -> io::Result<(std::net::TcpStream, ReadAhead)> {
+        Ok((self.socket.into_std()?, self.ahead))
     }
 }
 
@@ -123,7 +117,7 @@ impl AsyncRead for Buffered {
         cx: &mut Context<'_>,
         buf: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Self { socket, buffer_bytes, buffer, unread, stranger } = self.get_mut();
+        let Self { socket, buffer_bytes, ahead, stranger } = self.get_mut();
         if let Some(stranger) = stranger {
             // Before the read, since the one that ends a handshake may bring much that follows it.
             stranger.check(HANDSHAKE)?;
@@ -133,22 +127,14 @@ impl AsyncRead for Buffered {
             return Poll::Ready(if stranger.is_answered { Ok(()) } else { stranger.check(HELLO) });
         }
         let mut polled = Poll::Ready(Ok(()));
-        if unread.start == unread.end {
-            *buffer = SPARE_BUFFERS.with_borrow_mut(Vec::pop).unwrap_or_default();
-            buffer.resize(buffer.len().max(*buffer_bytes), 0);
-            let mut ahead = ReadBuf::new(&mut buffer[..*buffer_bytes]);
-            polled = Pin::new(socket).poll_read(cx, &mut ahead);
-            *unread = 0..ahead.filled().len();
-        }
-        let length = unread.len().min(buf.remaining());
-        buf.put_slice(&buffer[unread.start..][..length]);
-        unread.start += length;
-        if unread.start == unread.end {
-            SPARE_BUFFERS.with_borrow_mut(|spares| {
-                spares.truncate(SPARE_BUFFERS_MAX - 1);
-                spares.push(std::mem::take(buffer));
+        if ahead.is_empty() {
+            ahead.fill(*buffer_bytes, |room| {
+                let mut room = ReadBuf::new(room);
+                polled = Pin::new(socket).poll_read(cx, &mut room);
+                room.filled().len()
             });
         }
+        ahead.take(buf.remaining(), |bytes| buf.put_slice(bytes));
         polled
     }
 }

@@ -2,13 +2,15 @@
 
 use std::time::{Duration, Instant};
 
-use net::Event;
+use config::Role;
+use net::{Event, Peer};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc::unbounded_channel;
 
-use crate::fixture::{Fixture, parcel};
+use crate::fixture::{Fixture, TOPIC, parcel};
 use crate::raw::{self, LINK};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -99,8 +101,17 @@ async fn a_peer_that_falls_silent_is_dropped_but_an_idle_one_is_not() {
 async fn a_queue_never_passes_its_bound() {
     let fixture = Fixture::new();
     let _echo = fixture.echo("acceptor-1").await;
-    let (sender, mut events) = fixture.connect("keeper-a1", "acceptor-1").await;
-    // The runtime has one thread, so nothing is written meanwhile.
+    let ((tell, mut events), (resume, resumed)) = (unbounded_channel(), std::sync::mpsc::channel());
+    let peer = Peer::new(Role::Acceptor, fixture.node("acceptor-1").member());
+    let sender = net::dial(&fixture.identity("keeper-a1"), &peer, TOPIC, move |event| {
+        let must_wait = event == Event::Message(parcel(0, 0));
+        _ = tell.send(event);
+        _ = must_wait.then(|| resumed.recv());
+    });
+    assert_eq!(events.recv().await, Some(Event::Connected));
+    sender.send(parcel(0, 0));
+    assert_eq!(events.recv().await, Some(Event::Message(parcel(0, 0))));
+    // The link's thread is held up, so nothing is written meanwhile.
     let large = parcel(1, 1 << 20);
     (0..255).for_each(|_| sender.send(large.clone()));
     assert!(!large.contents.is_unique(), "the queue should hold them");
@@ -108,6 +119,7 @@ async fn a_queue_never_passes_its_bound() {
         sender.send(large.clone());
         assert!(large.contents.is_unique(), "the queue holds on past its bound");
     }
+    resume.send(()).unwrap();
     assert_eq!(events.recv().await, Some(Event::Disconnected));
     assert_eq!(events.recv().await, Some(Event::Connected));
     sender.send(parcel(2, 10));

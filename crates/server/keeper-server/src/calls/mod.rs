@@ -22,6 +22,7 @@ use membership::View;
 use net::{Identity, Peer};
 use parking_lot::RwLock;
 use paxos::ShardId;
+use reactors::{Place, Reactors};
 use store::ClientId;
 
 use crate::{Handle, Host, WriteResult, await_configuration, machine};
@@ -49,6 +50,8 @@ pub(crate) struct Forwarder {
     out_of_reach_since: RwLock<HashMap<ShardId, Instant>>,
     pub answerer: OnceLock<Answerer>,
     questions: Questions,
+    /// Where other keepers' calls wait for their outcomes.
+    serving: Place,
 }
 
 /// Two links, so that no flood of answers can break the one that has writes under way.
@@ -59,9 +62,11 @@ struct Remote {
 }
 
 impl Forwarder {
-    pub fn new(identity: &Identity) -> Self {
+    pub fn new(identity: &Identity) -> std::io::Result<Self> {
+        let serving = Reactors::start("calls", 1, || ())?.next_place();
         let (remotes, out_of_reach_since, answerer, questions) = Default::default();
-        Self { identity: identity.clone(), remotes, out_of_reach_since, answerer, questions }
+        let identity = identity.clone();
+        Ok(Self { identity, remotes, out_of_reach_since, answerer, questions, serving })
     }
 
     pub async fn write(&self, shard: ShardId, command: Bytes) -> WriteResult {
@@ -254,8 +259,9 @@ pub(crate) fn answer(host: &Host, from: &Arc<str>, call: Call, back: &net::Sende
     };
     let open = || host.forwarder().questions.open((from.clone(), id));
     let question = matches!(kind, Kind::Question).then(open);
+    let thread = host.forwarder().serving.own_thread();
     let (host, from, back) = (host.clone(), from.clone(), back.clone());
-    tokio::spawn(async move {
+    thread.spawn(async move {
         let answerer = host.forwarder().answerer.get().zip(question);
         let result = match (host.keeper_for_others(shard), kind, answerer) {
             (Some(keeper), Kind::Write, _) => keeper.submit(body).await,

@@ -23,7 +23,7 @@ pub fn plan(cluster: &Cluster, node: &Node, threads: usize) -> Result<(), TooFew
 
 /// What `node` needs if these are the cluster's `shards`.
 pub fn layout(cluster: &Cluster, shards: &[Shard], node: &Node, threads: usize) -> Layout {
-    // At either end: two for each stream, and a timer.
+    // At either end: one for each stream, and room for the link to grow.
     let link = |to, topic| 2 * usize::from(streams_of_link(cluster, to, topic)) + 1;
     let (mut needed, mut folders) = (BASE + PER_THREAD * threads, 0);
     for shard in shards.iter().filter(|shard| shard.lists(&node.name)) {

@@ -180,7 +180,7 @@ async fn open_shards(
             never = balance::keep_balanced(&running) => match never {},
             never = begun::keep_noted(&running) => match never {},
             never = liars::keep_liars_named(&running) => match never {},
-            never = running.0.forwarder.keep_in_touch() => match never {},
+            never = running.0.forwarder.keep_in_touch(&running) => match never {},
         });
     });
     Ok(())
@@ -414,7 +414,7 @@ impl Host {
         tokio::select! {
             // Both steps need the links to the other keepers, which nothing has made yet.
             biased;
-            never = self.0.forwarder.keep_in_touch() => match never {},
+            never = self.0.forwarder.keep_in_touch(self) => match never {},
             () = leave => {}
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use net::{Event, Identity, Peer, Topic};
@@ -15,7 +15,7 @@ use super::messages::{Call, Kind, Outcome, Return, Standings};
 use keeper::{HeldBytes, Refusal};
 
 pub struct Line {
-    pub sender: net::Sender<Call>,
+    sender: net::Sender<Call>,
     pub state: Arc<Mutex<LineState>>,
 }
 
@@ -23,6 +23,7 @@ pub struct Line {
 pub struct LineState {
     pub connected_at: Option<Instant>,
     pub standings: Standings,
+    polled_at: Option<Instant>,
     last_id: u64,
     waiting: HashMap<u64, Waiter>,
     /// By shard, so that one that is stuck does not use up the others' room.
@@ -43,6 +44,17 @@ impl Line {
         let sender =
             net::dial(identity, peer, Topic::Calls, move |it| heard.lock().hear(it, &told));
         Self { sender, state }
+    }
+
+    /// Asks for the other keeper's standings, and for a configuration newer than `version`, unless
+    /// this connection has done so within `interval`.
+    pub fn poll(&self, version: Option<u64>, interval: Duration) {
+        let mut state = self.state.lock();
+        if state.connected_at.is_some() && state.polled_at.is_none_or(|at| at.elapsed() >= interval)
+        {
+            state.polled_at = Some(Instant::now());
+            self.sender.send(Call::Poll(version));
+        }
     }
 
     /// `None` if the link broke. It needs no timer: the other end has one, and a silent link breaks.

@@ -11,7 +11,8 @@ use keeper::Refusal;
 
 #[derive(Serialize, Deserialize)]
 pub enum Call {
-    /// With the version of the configuration that the caller has.
+    /// With the version of the configuration that the caller has. From protocol 14 on, the
+    /// caller is also sent the standings whenever they change.
     Poll(Option<u64>),
     Request {
         id: u64,

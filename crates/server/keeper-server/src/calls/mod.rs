@@ -1,5 +1,5 @@
 //! The [`Forwarder`] forwards a request to the leader of a shard in which this keeper is no
-//! member, or is catching up. Every keeper keeps asking every other what it leads, so that one hop
+//! member, or is catching up. Every keeper hears from every other what it leads, so that one hop
 //! is enough.
 //!
 //! A call is made again only if it is known to have had no effect.
@@ -7,6 +7,7 @@
 mod line;
 mod messages;
 mod questions;
+mod subscribers;
 
 use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
@@ -31,8 +32,13 @@ use line::Line;
 use messages::{Call, Kind, Outcome, Return};
 pub(crate) use messages::{Standing, Standings};
 use questions::Questions;
+use subscribers::Subscribers;
 
+/// Other keepers learn within this time that a keeper's standings have changed.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// From protocol 14 on they are told. They still ask now and then, for a keeper that is opening
+/// its shards, or that cannot call them with a new configuration.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// Enough to learn who has taken over a shard. A call that waits holds up its client's connection.
 const ATTEMPTS_MAX: usize = 6;
 /// With none of a shard's keepers in reach for this long, its calls no longer wait for one.
@@ -50,6 +56,7 @@ pub(crate) struct Forwarder {
     out_of_reach_since: RwLock<HashMap<ShardId, Instant>>,
     pub answerer: OnceLock<Answerer>,
     questions: Questions,
+    subscribers: Subscribers,
     /// Where other keepers' calls wait for their outcomes.
     serving: Place,
 }
@@ -64,9 +71,17 @@ struct Remote {
 impl Forwarder {
     pub fn new(identity: &Identity) -> std::io::Result<Self> {
         let serving = Reactors::start("calls", 1, || ())?.next_place();
-        let (remotes, out_of_reach_since, answerer, questions) = Default::default();
+        let (remotes, out_of_reach_since, answerer, questions, subscribers) = Default::default();
         let identity = identity.clone();
-        Ok(Self { identity, remotes, out_of_reach_since, answerer, questions, serving })
+        Ok(Self {
+            identity,
+            remotes,
+            out_of_reach_since,
+            answerer,
+            questions,
+            subscribers,
+            serving,
+        })
     }
 
     pub async fn write(&self, shard: ShardId, command: Bytes) -> WriteResult {
@@ -133,8 +148,8 @@ impl Forwarder {
         self.remotes.read().iter().filter_map(steady).collect()
     }
 
-    /// Keeps links to all other keepers.
-    pub async fn keep_in_touch(&self) -> Infallible {
+    /// Keeps links to all other keepers, and keeps them told of `host`'s standings.
+    pub async fn keep_in_touch(&self, host: &Host) -> Infallible {
         let mut views = self.identity.views();
         views.mark_changed();
         loop {
@@ -143,8 +158,13 @@ impl Forwarder {
             if is_new {
                 self.follow(&view);
             }
+            let is_upgraded = config::is_upgraded(view.protocol());
+            if is_upgraded {
+                self.subscribers.tell_changes(|| standings_of(host));
+            }
+            let interval = if is_upgraded { REFRESH_INTERVAL } else { Duration::ZERO };
             for remote in self.remotes.read().values() {
-                remote.questions.sender.send(Call::Poll(view.directory().version()));
+                remote.questions.poll(view.directory().version(), interval);
             }
             self.note_outages(&view);
             tokio::time::sleep(POLL_INTERVAL).await;
@@ -180,7 +200,7 @@ impl Forwarder {
     }
 
     /// A write that is on its way here when the process ends has an unknown outcome. So once this
-    /// keeper offers no shards, it stays until the others have asked again.
+    /// keeper offers no shards, it stays until the others have heard so.
     pub async fn let_callers_leave(&self) {
         if !self.remotes.read().is_empty() {
             tokio::time::sleep(POLL_INTERVAL * 3).await;
@@ -215,6 +235,10 @@ impl Forwarder {
                 match line.call(kind, shard, client, body.clone(), bytes_max).await {
                     Some(Outcome::Done { reply, .. }) if is_write => return Ok(reply),
                     Some(Outcome::Done { reply, configuration }) => {
+                        let own = self.identity.view().directory().version();
+                        if own < configuration {
+                            line.poll(own, POLL_INTERVAL);
+                        }
                         await_configuration(&self.identity, configuration).await?;
                         return Ok(reply);
                     }
@@ -254,7 +278,7 @@ pub(crate) fn answer(host: &Host, from: &Arc<str>, call: Call, back: &net::Sende
             if view.directory().version() > version {
                 back.send(Return::Directory(view.directory().clone()));
             }
-            return back.send(Return::Standings(standings_of(host)));
+            return host.forwarder().subscribers.answer(from, back, || standings_of(host));
         }
     };
     let open = || host.forwarder().questions.open((from.clone(), id));

@@ -90,6 +90,8 @@ struct Entry {
     sockets: Vec<Arc<Watched>>,
     is_ready: bool,
     deadline: Option<Instant>,
+    /// A turn has begun since it was set. That turn's result replaces it, even with a later one.
+    is_deadline_stale: bool,
 }
 
 /// Each ends once one thread of the process's pollers has come round.
@@ -127,8 +129,9 @@ impl Pollers {
     pub fn seat(&self) -> Arc<Seat> {
         let number = self.0.next_seat.fetch_add(1, Relaxed);
         let seat = Arc::new(Seat { shared: self.0.clone(), number, home: Mutex::new(None) });
-        let (job, sockets, is_ready, deadline) = Default::default();
-        let entry = Entry { seat: seat.clone(), job, sockets, is_ready, deadline };
+        let (job, sockets, is_ready, deadline, is_deadline_stale) = Default::default();
+        let entry =
+            Entry { seat: seat.clone(), job, sockets, is_ready, deadline, is_deadline_stale };
         let thread = seat.proper_thread();
         let slot = self.0.threads[thread].state.lock().insert(entry);
         *seat.home.lock() = Some((thread, slot));
@@ -227,6 +230,11 @@ impl Watched {
 
     pub fn is_readable(&self) -> bool {
         self.is_readable.load(Relaxed)
+    }
+
+    /// For a socket that has been set not to signal every byte.
+    pub fn assume_readable(&self) {
+        self.is_readable.store(true, Relaxed);
     }
 
     /// Only for the job's turn.
@@ -366,8 +374,9 @@ impl State {
     }
 
     fn advance_deadline(&mut self, slot: usize, deadline: Instant) {
-        let current = &mut self.entry(slot).deadline;
-        if current.is_none_or(|it| deadline < it) {
+        let Entry { deadline: current, is_deadline_stale, .. } = self.entry(slot);
+        let is_stale = std::mem::take(is_deadline_stale);
+        if current.is_none_or(|it| deadline < it || is_stale && deadline != it) {
             current.replace(deadline).inspect(|&it| _ = self.deadlines.remove(&(it, slot)));
             self.deadlines.insert((deadline, slot));
         }
@@ -392,7 +401,7 @@ impl State {
         }
         for slot in self.ready.drain(..) {
             let entry = self.slots[slot].as_mut().expect("one that leaves is not ready");
-            entry.is_ready = false;
+            (entry.is_ready, entry.is_deadline_stale) = (false, true);
             turns.extend(entry.job.clone().map(|job| (entry.seat.clone(), job)));
         }
     }

@@ -1,4 +1,5 @@
-//! What the kernel still has to send on a socket whose link is slow, or to hand over at a port.
+//! What the kernel still has to send on a socket whose link is slow, or to hand over to a reader
+//! or at a port.
 
 use std::io::{self, ErrorKind};
 use std::os::fd::AsFd;
@@ -18,12 +19,19 @@ const WAITING_MAX: usize = std::mem::offset_of!(libc::tcp_info, tcpi_sacked) / 4
 /// Time for TCP to send a lost packet again twice.
 const RECENT_MS: u32 = 750;
 
+sockopt_impl!(ReceiveLowWater, SetOnly, libc::SOL_SOCKET, libc::SO_RCVLOWAT, usize);
 sockopt_impl!(NotSentLowWater, SetOnly, libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, usize);
 
 /// Otherwise the kernel may take megabytes at once, which on a slow link is a minute in which the
 /// writer sees no progress. What is in flight does not count, so a fast link stays full.
 pub fn limit_backlog(tcp: &impl AsFd, bytes_max: usize) -> io::Result<()> {
     Ok(setsockopt(tcp, NotSentLowWater, &bytes_max)?)
+}
+
+/// The socket wakes its reader only once so many `bytes` wait, or it has ended. A read that does not
+/// block still returns fewer.
+pub fn wake_reader_at(tcp: &impl AsFd, bytes: usize) -> io::Result<()> {
+    Ok(setsockopt(tcp, ReceiveLowWater, &bytes)?)
 }
 
 /// Closes `tcp`, which must not block, so that the kernel still sends all that it holds, even once

@@ -42,6 +42,22 @@ impl<M: Message> Sender<M> {
         self.outbox.push_and_tell(Frame::of(message), true);
     }
 
+    /// For the callback that has just been given a message from this link. What comes next need not
+    /// wake the link's thread, and may be left unread for up to `patience`.
+    pub fn read_later(&self, patience: Duration) {
+        *self.outbox.rest.lock() = Some(patience);
+    }
+
+    /// Ends [`Self::read_later`], from any thread.
+    pub fn read_now(&self) {
+        self.outbox.take_rest();
+        let pump = match &*self.outbox.state.lock() {
+            State::Open(queue) => queue.pump.clone(),
+            _ => None,
+        };
+        pump.inspect(|it| it.seat().wake());
+    }
+
     pub fn is_connected(&self) -> bool {
         matches!(*self.outbox.state.lock(), State::Open(_))
     }
@@ -77,6 +93,8 @@ impl<M> Clone for Sender<M> {
 pub struct Outbox {
     state: Mutex<State>,
     segments: Mutex<Segments>,
+    /// How long reading may rest after the present turn.
+    rest: Mutex<Option<Duration>>,
     /// That of an acceptor at the other end. Each frame pays for its reply.
     allowance: Option<Arc<Allowance>>,
 }
@@ -119,6 +137,10 @@ impl Outbox {
 
     pub fn push(&self, frame: Result<Frame>) {
         self.push_and_tell(frame, false);
+    }
+
+    pub fn take_rest(&self) -> Option<Duration> {
+        self.rest.lock().take()
     }
 
     pub fn count(&self, new: Segments) {

@@ -59,6 +59,8 @@ struct State {
     /// A frame that cannot be dealt with yet. Nothing behind it is read.
     held: Option<Bytes>,
     paused_until: Option<Instant>,
+    /// See [`Sender::read_later`](crate::Sender::read_later). A rest lasts until the next turn.
+    is_resting: bool,
     /// The last view in which the peer was found to be a member.
     checked: Option<Arc<View>>,
     owes_life: bool,
@@ -85,6 +87,7 @@ impl Pump {
             incoming: Partial::default(),
             room: None,
             held: None,
+            is_resting: false,
             paused_until: None,
             checked: None,
             owes_life: session.end == End::Caller,
@@ -131,10 +134,17 @@ fn or_stop<T>(state: &mut Option<State>, step: impl FnOnce(&mut State) -> Result
 
 impl State {
     fn turn(&mut self, now: Instant) -> Result<Instant> {
+        if self.is_resting {
+            self.stripes.assume_input();
+        }
         let read_at = self.read_if_allowed(now)?;
+        let rested_at = self.session.outbox.take_rest().map(|patience| now + patience);
+        if std::mem::replace(&mut self.is_resting, rested_at.is_some()) != self.is_resting {
+            self.stripes.set_resting(self.is_resting)?;
+        }
         let upkeep_at = self.upkeep.poll(&self.session, &mut self.stripes, now)?;
         let write_at = self.write(now)?;
-        Ok([read_at, write_at].into_iter().flatten().fold(upkeep_at, Instant::min))
+        Ok([read_at, rested_at, write_at].into_iter().flatten().fold(upkeep_at, Instant::min))
     }
 
     /// Returns when to go on, unless the socket will say so.

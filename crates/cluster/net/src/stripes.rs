@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use reactors::{Seat, Watched};
 
+use crate::backlog::wake_reader_at;
 use crate::frame::Frame;
 use crate::link::{SOCKET_CALL_BYTES, Stream};
 use crate::loss::{Flow, LossMonitor};
@@ -85,6 +86,17 @@ impl Stripes {
     pub fn write_next_to(&mut self, count: usize) {
         assert!((1..=self.connections.len()).contains(&count));
         self.next_width = Some(count);
+    }
+
+    /// Whether the sockets give a turn only for a whole system call's worth of bytes, or for any.
+    pub fn set_resting(&self, is_resting: bool) -> Result<()> {
+        let bytes = if is_resting { SOCKET_CALL_BYTES } else { 1 };
+        Ok(self.sockets().try_for_each(|socket| wake_reader_at(socket, bytes))?)
+    }
+
+    /// Resting sockets may hold bytes that they have not told of.
+    pub fn assume_input(&self) {
+        self.connections.iter().for_each(|it| it.socket.assume_readable());
     }
 
     pub fn has_input(&self) -> bool {

@@ -16,6 +16,7 @@ mod exhibit;
 mod hard_state_file;
 mod server;
 mod share_reader;
+mod spreaders;
 mod status;
 mod storage;
 mod workers;

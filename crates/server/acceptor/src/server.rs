@@ -40,6 +40,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tracing::Instrument;
 
 use crate::share_reader::Space;
+use crate::spreaders::Spreaders;
 use crate::status::{State, Status};
 use crate::workers::{self, BusySince, Job};
 use crate::{Options, ShareReader, Storage};
@@ -57,6 +58,8 @@ struct Server {
     member: MemberId,
     /// Locked before the rules, and for as long, so that they see Accepts in order.
     joiner: Mutex<Joiner<net::Sender<Reply>>>,
+    /// Locked after the joiner.
+    spreaders: Mutex<Spreaders>,
     rules: Mutex<Acceptor>,
     started: Instant,
     share_reader: ShareReader,
@@ -310,6 +313,7 @@ impl Host {
         Ok(Server {
             member,
             joiner: Mutex::new(Joiner::new(seat.number, timing)),
+            spreaders: Mutex::new(Spreaders::new(timing)),
             rules,
             started,
             share_reader,
@@ -336,7 +340,14 @@ impl Server {
             self.ballots.lock().insert(keeper.clone(), *prepare.ballot.unverified());
         }
         let mut joiner = self.joiner.lock();
+        let (is_spread, is_accept) =
+            (matches!(request, Request::Spread(..)), matches!(request, Request::Accept(..)));
         let joined = joiner.handle(replies.clone(), request, self.started.elapsed());
+        if is_spread {
+            self.spreaders.lock().after_spread(keeper, replies, joiner.is_waiting());
+        } else if is_accept {
+            self.spreaders.lock().after_accept(keeper, joiner.is_waiting());
+        }
         joined.replies.into_iter().for_each(|(to, reply)| to.send(reply));
         joined.requests.into_iter().for_each(|(from, request)| self.decide(request, &from));
     }

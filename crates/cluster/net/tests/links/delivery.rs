@@ -10,7 +10,7 @@ use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc::unbounded_channel;
 
-use crate::fixture::{Fixture, TOPIC, parcel};
+use crate::fixture::{Fixture, Parcel, TOPIC, parcel};
 use crate::raw::{self, LINK};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -61,6 +61,35 @@ async fn direct_and_queued_messages_keep_their_order_with_and_without_a_delay() 
             }
         }
     }
+}
+
+#[tokio::test]
+async fn a_link_that_is_read_later_loses_nothing_and_its_end_is_noticed() {
+    let fixture = Fixture::with(|text| text + "streams_per_link = 2");
+    let listener = net::listen(&fixture.identity("acceptor-1"), Default::default).await.unwrap();
+    let ((tell, mut heard), (hang_up, mut hung_up)) = (unbounded_channel(), unbounded_channel());
+    let rest = move |_: &_, got: Parcel, link: &net::Sender<Parcel>| {
+        link.read_later(Duration::from_millis(if got.number.is_multiple_of(3) {
+            1
+        } else {
+            3_600_000
+        }));
+        _ = tell.send((got, link.clone()));
+    };
+    let _service = listener.serve_until_hangup(TOPIC, rest, move |_| _ = hang_up.send(()));
+    let (sender, _events) = fixture.connect("keeper-a1", "acceptor-1").await;
+    for number in 0..21 {
+        let sent = parcel(number, 1 << number);
+        sender.send(sent.clone());
+        let (got, link) = heard.recv().await.unwrap();
+        assert!(got == sent);
+        // Of the others, the next upkeep ends each rest that its bytes do not.
+        if number % 3 == 1 {
+            link.read_now();
+        }
+    }
+    drop(sender);
+    assert_eq!(hung_up.recv().await, Some(()));
 }
 
 #[tokio::test]

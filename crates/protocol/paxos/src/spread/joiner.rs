@@ -35,6 +35,11 @@ impl<To: Clone> Joiner<To> {
         Self { number, timing, stash, lines: BTreeMap::new() }
     }
 
+    /// Whether an Accept waits for fragments.
+    pub fn is_waiting(&self) -> bool {
+        !self.lines.is_empty()
+    }
+
     /// Every request goes through here. That is its only clock: heartbeats and probes never cease.
     pub fn handle(&mut self, from: To, request: Request, now: Duration) -> Joined<To> {
         let (mut requests, mut replies) = (Vec::new(), Vec::new());

@@ -35,4 +35,4 @@ But a shard still shows the changes of the compacted revision itself, and the la
 ## What is still open
 
 A Compact leaves no trace of a delete, so the shard shows nothing of that revision if it has one. To distrust it then would be TR1 for each idle shard whose last write was a delete.
-`TestAnOldClusterIsNotTrustedJustAtACompactedDelete` is expected to fail.
+`TestAnOldClusterIsNotTrustedJustAtACompactedDelete` was expected to fail, until 0.4.0 [left protocol 12](../leaving-protocol-12.md), under which no notes were counted.

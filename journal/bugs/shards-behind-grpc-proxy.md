@@ -21,4 +21,4 @@ Reading a watch's shard from there would be worse: the proxy merges watchers by 
 ## What is still open
 
 Until `upgrade`, only the keeper that has the proxy's own watch knows it. The others must be told, and a keeper sends nothing that 0.2.0 cannot read until then. Keepers of 0.2.0 would behave as before in any case.
-`TestEveryKeeperKnowsTheProxyBeforeTheUpgrade` is expected to fail, and the same test passes after the upgrade.
+`TestEveryKeeperKnowsTheProxyBeforeTheUpgrade` is expected to fail, and the same test passes after the upgrade. 0.4.0 closed this by [leaving protocol 12](../leaving-protocol-12.md).

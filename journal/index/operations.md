@@ -12,6 +12,7 @@
 - [hospital-targets](../hospital-targets.md): each target for backups, erasure, auditing, upgrades, installing and applications, with its figure.
 - [import](../import.md): loading rows with their own revisions through the log, reading old sources quickly, the switch-over, and packages.
 - [rolling-upgrades](../rolling-upgrades.md): a committed protocol, two spoken at once, and a stand-in for the next release.
+- [leaving-protocol-12](../leaving-protocol-12.md): old folders go on under protocol 13, and what was deleted with 12.
 - [other-peoples-suites](../other-peoples-suites.md): what the tests of Kubernetes, etcd and three libraries showed, and a first record without `etcdctl`.
 - [json-gateway](../json-gateway.md): JSON through a gRPC connection in memory, gzip, and wildcards that widen no old right.
 - [erasure](../erasure.md): taking one prefix out of the history, what watchers and backups are told, and knowing that it has left a disk.

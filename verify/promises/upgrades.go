@@ -46,7 +46,7 @@ func upgraded(script func(*run)) func(*run) {
 	}
 }
 
-// finishUpgrade takes the last step. Until then, a node may go back to 0.2.0 or a later release.
+// finishUpgrade takes the last step. Until then, a node may go back to the release before this one.
 func (r *run) finishUpgrade() {
 	output, ok := r.command(60, "upgrade")
 	if !r.judge("O10", ok, "upgrade: %.300s", output) {

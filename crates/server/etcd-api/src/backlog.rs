@@ -17,6 +17,7 @@ pub struct Backlog {
     /// Accepted since HTTP/2 last had no more.
     in_a_row: AtomicUsize,
     is_blocked: AtomicBool,
+    owes_flush: AtomicBool,
 }
 
 impl Backlog {
@@ -29,6 +30,11 @@ impl Backlog {
         self.is_blocked.store(false, Relaxed);
         let polled = accept(cx);
         if !self.is_blocked.load(Relaxed) && self.calls.swap(0, Relaxed) >= CALLS_MAX {
+            cx.waker().wake_by_ref();
+        }
+        // After a call, the connection is polled again as it is.
+        if polled.is_pending() && self.owes_flush.load(Relaxed) {
+            self.owes_flush.store(false, Relaxed);
             cx.waker().wake_by_ref();
         }
         self.calls.fetch_add(polled.is_ready().into(), Relaxed);
@@ -45,6 +51,10 @@ impl Backlog {
     pub fn note_write<T>(&self, written: Poll<T>) -> Poll<T> {
         self.is_blocked.fetch_or(written.is_pending(), Relaxed);
         written
+    }
+
+    pub fn note_flush(&self, is_put_off: bool) {
+        self.owes_flush.store(is_put_off, Relaxed);
     }
 
     /// If so, the write that is blocked will wake the connection.

@@ -1,15 +1,17 @@
 //! What the calls of one client's [`Connection`] share, and the way of each from request to response.
 
 use std::future::poll_fn;
-use std::sync::atomic::AtomicBool;
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
 use h2::RecvStream;
 use reactors::Place;
-use records::Request::{Compact, DeleteRange, Put, Range, Txn};
 use tokio::time::{Instant, sleep};
 use tonic::{Code, Status};
 use trail::{Action, Keys, Touch, Witness};
@@ -17,25 +19,22 @@ use trail::{Action, Keys, Touch, Witness};
 use crate::answer::Answer;
 use crate::audit::{self, User};
 use crate::cork::Progress;
-use crate::elections::{Election, ElectionMethod};
+use crate::elections::Election;
 use crate::grpc::{self, Incoming, MESSAGE_BYTES_MAX, Responder, decode};
+use crate::head::{Head, KvMethod, Method, Question, Route};
 use crate::inflow::Inflow;
 use crate::keepalive::Keepalive;
 use crate::leases::LeaseMethod;
 use crate::metadata::{Metadata, Terms};
 use crate::metering;
 use crate::not_grpc::{self, Fault};
+use crate::pool::Grant;
 use crate::quota::{CALL_WINDOW_BYTES, ConnectionQuota, client_id};
 use crate::readers::off_thread;
 use crate::receipt::Receipts;
 use crate::rights::{Caller, Need};
-use crate::tables::Tables;
+use crate::tables::{self, Tables};
 use crate::{Api, errors, gateway, gzip, operations, turns, watch};
-
-/// Room for a large token. As HTTP/2 counts them, with 32 bytes for each field.
-const METADATA_BYTES_MAX: usize = 32 << 10;
-/// However short, each takes memory before the call has been charged for any.
-const METADATA_FIELDS_MAX: usize = 512;
 
 /// A call that its client gives up may still be in the keeper's queues, so it goes on taking room.
 /// A name can thus give up some 16,000 calls at once, and twice as many each second.
@@ -55,34 +54,24 @@ pub struct Connection {
     pub is_open: AtomicBool,
     pub has_copied_trail: Arc<AtomicBool>,
     first_call_at: OnceLock<Instant>,
+    was_admitted: AtomicBool,
     pub sending: Progress,
     receiving: Progress,
     /// Opened by the first call in JSON.
     pub gateway: tokio::sync::OnceCell<Arc<gateway::Gateway>>,
 }
 
-type Decoder = fn(Bytes) -> Result<records::Request, Status>;
-
-enum Method {
-    Kv(Decoder),
-    Cluster(Question),
-    Election(ElectionMethod),
+/// A call with one request and one response, apart from its body.
+struct Unary {
+    method: Method,
+    metadata: Metadata,
+    stranger: Option<Stranger>,
+    /// Whether the log has its event, since that went along with its write.
+    is_in_log: bool,
 }
 
-/// The audit trail has these names.
-#[derive(Debug)]
-enum Question {
-    MemberList,
-    Alarm,
-    Status,
-    MoveLeader,
-    Load,
-    Lease(LeaseMethod),
-    Erase,
-    Erasures,
-    Flush,
-    Search,
-}
+/// The method and the user of a caller that may not be admitted, for the audit trail.
+type Stranger = Box<(String, User)>;
 
 impl Connection {
     pub fn new(
@@ -107,6 +96,7 @@ impl Connection {
             is_open: AtomicBool::new(true),
             has_copied_trail: Arc::default(),
             first_call_at: OnceLock::new(),
+            was_admitted: AtomicBool::new(false),
             sending,
             receiving,
             gateway: Default::default(),
@@ -118,79 +108,126 @@ impl Connection {
         *self.first_call_at.get_or_init(Instant::now)
     }
 
-    /// `None` if the call has been given up already, or is refused for its metadata.
-    pub fn screen(&self, call: &http::Request<RecvStream>, mut to: Responder) -> Option<Responder> {
+    /// Returns the rest of the call's work, unless it has ended already. That is boxed, so that each
+    /// kind of call takes only the memory that it needs.
+    pub fn begin_call(
+        self: &Arc<Self>,
+        mut call: http::Request<RecvStream>,
+        mut to: Responder,
+    ) -> Option<BoxFuture<'static, ()>> {
         self.first_call_at();
         self.keepalive.note_call();
         if poll_fn(|context| to.poll_reset(context)).now_or_never().is_some() {
             return None;
         }
-        let Err(refusal) = check_metadata(call) else { return Some(to) };
-        match Fault::of(call) {
-            Some(fault) => fault.answer(to, None, None, &self.tables),
-            None => grpc::fail(to, refusal),
-        }
-        None
+        let Head { route, metadata, bytes, reads_status } = match Head::of(&mut call) {
+            Ok(head) => head,
+            Err(refusal) => {
+                match Fault::of(&call) {
+                    Some(fault) => fault.answer(to, None, None, &self.tables),
+                    None => grpc::fail(to, refusal),
+                }
+                return None;
+            }
+        };
+        let (this, label) = (self.clone(), route.label());
+        let (entry, admit) = (self.tables.entry(), |to| self.admit(label, bytes, to));
+        Some(match route {
+            Route::Unary(method) => {
+                let (to, meter, room) = admit(to)?;
+                let stranger = self.stranger(&call);
+                let unary = Unary { method, metadata, stranger, is_in_log: false };
+                let held = (entry, meter, room);
+                this.serve_unary(unary, reads_status, call.into_body(), to, held).boxed()
+            }
+            Route::RangeStream => {
+                let (to, meter, room) = admit(to)?;
+                holding((entry, room), this.stream_range(call, to, meter))
+            }
+            Route::Observe => {
+                let (to, meter, room) = admit(to)?;
+                let election = Election::new(this, metadata);
+                holding((entry, meter, room), async move { election.observe(call, to).await })
+            }
+            Route::Unsupported(status) => {
+                let (to, meter, _room) = admit(to)?;
+                meter.end(meters::Outcome::Invalid);
+                grpc::fail(to, status);
+                return None;
+            }
+            Route::Watch => {
+                let (to, room) = self.admit_stream(to)?;
+                // Its watches are tasks of their own, and would not follow it to another thread.
+                self.place.own_thread().spawn(Box::pin(watch::serve(this, call, to, room)));
+                return None;
+            }
+            Route::LeaseKeepAlive => {
+                let (to, room) = self.admit_stream(to)?;
+                let body = call.into_body();
+                holding(entry, async move { this.keep_leases_alive(body, to, room).await })
+            }
+            Route::Gateway => gateway::http2::serve(this, call, bytes, to),
+            Route::NotGrpc(fault, status) => {
+                let room = self.quota.call(0).filter(|_| call.method() != http::Method::HEAD);
+                fault.answer(to, status, room, &self.tables);
+                let room = self.quota.call(bytes)?;
+                holding((entry, room), not_grpc::drain(Inflow::new(call.into_body())))
+            }
+        })
     }
 
-    pub async fn serve_call(self: Arc<Self>, call: http::Request<RecvStream>, mut to: Responder) {
-        if gateway::serves(&call) {
-            return gateway::http2::serve(self, call, to).await;
-        }
-        let _entry = self.tables.entry();
-        let is_watch = call.uri().path() == "/etcdserverpb.Watch/Watch";
-        let is_renewal = call.uri().path() == "/etcdserverpb.Lease/LeaseKeepAlive";
-        let reads_status = Fault::reads_status(&call);
-        let unknown = (!reads_status && !is_watch && !is_renewal)
-            .then(|| Method::at(call.uri().path()).err());
-        let unknown = unknown.flatten();
-        if let Some(fault) = Fault::of(&call).or(unknown.as_ref().map(|_| Fault::Path)) {
-            let room = self.quota.call(0).filter(|_| call.method() != http::Method::HEAD);
-            fault.answer(to, unknown, room, &self.tables);
-            let Some(_room) = self.quota.call(header_bytes(&call)) else { return };
-            return Box::pin(not_grpc::drain(Inflow::new(call.into_body()))).await;
-        }
-        if is_watch || is_renewal {
-            // Here, so that calls which are reset at once cannot pile up for another thread.
-            let Some(room) = self.quota.watch_call() else {
-                // With any other code, a stock client would end its watches for good.
-                let refusal = "blindlog: this keeper has no room for more calls with watches";
-                return grpc::fail(to, Status::unavailable(refusal));
-            };
-            if is_renewal {
-                return Box::pin(self.keep_leases_alive(call.into_body(), to, room)).await;
-            }
-            // Its watches are tasks of their own, and would not follow it to another thread.
-            let thread = self.place.own_thread().clone();
-            return drop(thread.spawn(Box::pin(watch::serve(self, call, to, room))));
-        }
-        let mut meter = meters::Request::begin(metering::method(call.uri().path()));
-        let Some(mut room) = self.quota.call(header_bytes(&call)) else {
-            let refusal = errors::busy();
-            meter.end(metering::outcome(&Err::<Answer, _>(refusal.clone())));
-            return grpc::fail(to, refusal);
+    /// Takes room for a call, or refuses it.
+    fn admit(
+        &self,
+        label: &'static str,
+        header_bytes: usize,
+        to: Responder,
+    ) -> Option<(Responder, meters::Request, Grant)> {
+        let meter = meters::Request::begin(label);
+        let Some(room) = self.quota.call(header_bytes) else {
+            meter.end(meters::Outcome::Busy);
+            grpc::fail(to, errors::busy());
+            return None;
         };
-        if call.uri().path() == "/etcdserverpb.KV/RangeStream" {
-            return Box::pin(self.clone().stream_range(call, to, meter)).await;
-        }
-        if call.uri().path() == "/v3electionpb.Election/Observe" {
-            let election = Election::new(self.clone(), Metadata::of(call.headers()));
-            return Box::pin(election.observe(call, to)).await;
-        }
-        let answer = tokio::select! {
-            biased;
-            answer = self.answer(call, &mut meter) => {
-                Some(answer.map_err(|it| self.api.closing.redirect(it)))
-            }
-            _ = poll_fn(|context| to.poll_reset(context)) => None,
+        Some((to, meter, room))
+    }
+
+    /// For watches and renewals. It comes first, so that calls which are reset at once cannot pile
+    /// up for another thread.
+    fn admit_stream(&self, to: Responder) -> Option<(Responder, Grant)> {
+        let Some(room) = self.quota.watch_call() else {
+            // With any other code, a stock client would end its watches for good.
+            let refusal = "blindlog: this keeper has no room for more calls with watches";
+            grpc::fail(to, Status::unavailable(refusal));
+            return None;
+        };
+        Some((to, room))
+    }
+
+    async fn serve_unary(
+        self: Arc<Self>,
+        mut call: Unary,
+        reads_status: bool,
+        body: RecvStream,
+        mut to: Responder,
+        (_entry, mut meter, mut room): (tables::Entry, meters::Request, Grant),
+    ) {
+        let answer = {
+            let mut answer = pin!(self.answer(&mut call, body, &mut meter));
+            poll_fn(|context| match answer.as_mut().poll(context) {
+                Poll::Ready(answer) => Poll::Ready(Some(answer)),
+                Poll::Pending => to.poll_reset(context).map(|_| None),
+            })
+            .await
         };
         let Some(answer) = answer else {
             drop((to, meter));
             room.overdraw(ABANDONED_BYTES);
             return Box::pin(sleep(ABANDONED_TIME)).await;
         };
-        turns::note_call(meter.elapsed());
-        self.await_mark_in_trail(meter.elapsed()).await;
+        let (answer, took) = (answer.map_err(|it| self.api.closing.redirect(it)), meter.elapsed());
+        turns::note_call(took);
+        self.await_mark_in_trail(took, call.is_in_log).await;
         meter.end(metering::outcome(&answer));
         match answer {
             Ok(answer) => {
@@ -208,16 +245,16 @@ impl Connection {
 
     async fn answer(
         self: &Arc<Self>,
-        call: http::Request<RecvStream>,
+        call: &mut Unary,
+        body: RecvStream,
         meter: &mut meters::Request,
     ) -> Result<Answer, Status> {
         let Self { api, quota, .. } = &**self;
-        let method = Method::at(call.uri().path())?;
-        let is_txn = call.uri().path().ends_with("/Txn");
-        let metadata = Metadata::of(call.headers());
+        let Unary { method, metadata, stranger, is_in_log } = call;
+        let is_txn = matches!(method, Method::Kv(KvMethod::Txn));
         let more_bytes = if is_txn { api.txn_limits().bytes } else { 0 };
         let bytes_max = MESSAGE_BYTES_MAX + more_bytes.saturating_sub(records::WRITE_BYTES_MAX);
-        let (message, _memory) = self.receive(call, bytes_max).await?;
+        let (message, _memory) = self.receive_body(body, bytes_max, stranger.take()).await?;
         let is_long = message.len() > MESSAGE_BYTES_MAX;
         let count = match is_long.then(|| message.clone()) {
             Some(txn) => Box::pin(off_thread(move || operations::count(&txn))).await,
@@ -228,25 +265,28 @@ impl Connection {
             return Err(errors::rejected(records::Rejection::TooManyOperations));
         }
         let operations = quota.operations(count).await?;
-        match method {
-            Method::Kv(decode) if is_long || operations.is_some() => {
-                let (connection, mut moved) = (self.clone(), meter.take());
+        match *method {
+            Method::Kv(method) if is_long || operations.is_some() => {
+                let (connection, metadata) = (self.clone(), metadata.clone());
+                let mut moved = meter.take();
                 let call = async move {
-                    let _operations = operations;
-                    (connection.kv(decode, message, &metadata, &mut moved).await, moved)
+                    let (_operations, mut is_in_log) = (operations, false);
+                    let answer =
+                        connection.kv(method, message, &metadata, &mut moved, &mut is_in_log).await;
+                    (answer, moved, is_in_log)
                 };
                 let answer;
-                (answer, *meter) = Box::pin(api.large_calls.clone().run(Box::pin(call))).await;
+                (answer, *meter, *is_in_log) =
+                    Box::pin(api.large_calls.clone().run(Box::pin(call))).await;
                 answer
             }
-            Method::Kv(decode) => self.kv(decode, message, &metadata, meter).await,
+            Method::Kv(method) => self.kv(method, message, metadata, meter, is_in_log).await,
             // Boxed, so that every other call's task need not have room for it.
             Method::Election(method) => {
-                Box::pin(Election::new(self.clone(), metadata).answer(method, message)).await
+                Box::pin(Election::new(self.clone(), metadata.clone()).answer(method, message))
+                    .await
             }
-            Method::Cluster(question) => {
-                Box::pin(self.describe(question, message, &metadata)).await
-            }
+            Method::Cluster(question) => Box::pin(self.describe(question, message, metadata)).await,
         }
     }
 
@@ -256,20 +296,29 @@ impl Connection {
         call: http::Request<RecvStream>,
         bytes_max: usize,
     ) -> impl Future<Output = Result<(Bytes, impl Sized), Status>> {
-        let stranger = || {
-            let method = call.uri().path().rsplit('/').next().unwrap_or_default();
-            Box::new((method.to_owned(), User::of(call.headers())))
-        };
-        let stranger = (!self.api.gate.admits(&self.caller)).then(stranger);
+        let stranger = self.stranger(&call);
         self.receive_body(call.into_body(), bytes_max, stranger)
     }
 
-    /// A caller that may not be admitted comes with the method and the user, for the audit trail.
+    /// A caller that was admitted once is not asked again before its message is read: its connection
+    /// ends when it is [shut out](crate::rights::Gate::until_shut_out), and each request is checked.
+    fn stranger(&self, call: &http::Request<RecvStream>) -> Option<Stranger> {
+        if self.was_admitted.load(Relaxed) {
+            return None;
+        }
+        if self.api.gate.admits(&self.caller) {
+            self.was_admitted.store(true, Relaxed);
+            return None;
+        }
+        let method = call.uri().path().rsplit('/').next().unwrap_or_default();
+        Some(Box::new((method.to_owned(), User::of(call.headers()))))
+    }
+
     async fn receive_body(
         &self,
         body: RecvStream,
         bytes_max: usize,
-        stranger: Option<Box<(String, User)>>,
+        stranger: Option<Stranger>,
     ) -> Result<(Bytes, impl Sized), Status> {
         let Self { api, caller, quota, .. } = self;
         let mut stream = Inflow::new(body);
@@ -280,7 +329,7 @@ impl Connection {
             stream.gather_during(self.await_room_in_trail()).await;
             self.audit_denial(&stranger.0, &stranger.1, checked)?;
         }
-        let arrival = std::pin::pin!(async {
+        let arrival = pin!(async {
             let mut incoming = Incoming::begin(stream, bytes_max, &self.receiving).await?;
             let memory = quota.memory(incoming.length(), incoming.held_bytes_max());
             let memory = incoming.stream.gather_during(memory).await?;
@@ -302,15 +351,16 @@ impl Connection {
         api.closing.unless_late(arrival, || false).await
     }
 
-    pub async fn kv(
+    async fn kv(
         &self,
-        decode: Decoder,
+        kind: KvMethod,
         message: Bytes,
         metadata: &Metadata,
         meter: &mut meters::Request,
+        is_in_log: &mut bool,
     ) -> Result<Answer, Status> {
         let Self { api, caller, quota, .. } = self;
-        let request = decode(message.clone())?;
+        let request = kind.decode(message.clone())?;
         let (method, mut entry) = self.audit_kv(&request, &metadata.user);
         let permit = api.gate.check(caller, Need::Request(&request)).await;
         let permit = audit::unless_failed(permit, &mut entry)?;
@@ -331,6 +381,7 @@ impl Connection {
             Terms { deadline: metadata.deadline, ids: &ids, shard: metadata.shard, witness };
         let mut answer = api.kv(request, permit, quota, terms, meter).await;
         let Some(read) = read else {
+            *is_in_log = witness.is_in_log();
             entry.end(audit::ending_of_kv(method, &answer));
             // With an id, a library may send it again as often as it likes.
             return if !ids.is_empty() {
@@ -341,11 +392,12 @@ impl Connection {
         };
         while answer.as_ref().is_err_and(errors::is_deleting) {
             api.pause_for_deletion().await?;
-            answer = Box::pin(api.kv(decode(read.clone())?, permit, quota, terms, meter)).await;
+            answer =
+                Box::pin(api.kv(kind.decode(read.clone())?, permit, quota, terms, meter)).await;
         }
         if api.gate.is_outdated(permit) {
             audit::unless_failed(
-                api.gate.check_again(caller, Need::Request(&decode(read)?)),
+                api.gate.check_again(caller, Need::Request(&kind.decode(read)?)),
                 &mut entry,
             )?;
         }
@@ -445,57 +497,12 @@ impl Connection {
     }
 }
 
-fn check_metadata(call: &http::Request<RecvStream>) -> Result<(), Status> {
-    User::check(call.headers())?;
-    let (bytes, fields) = (header_bytes(call), call.headers().len());
-    if bytes <= METADATA_BYTES_MAX && fields <= METADATA_FIELDS_MAX {
-        return Ok(());
-    }
-    Err(Status::invalid_argument(format!(
-        "blindlog: the call's metadata has {bytes} bytes in {fields} fields, and may have \
-         {METADATA_BYTES_MAX} in {METADATA_FIELDS_MAX}"
-    )))
-}
-
-/// As HTTP/2 counts them.
-pub fn header_bytes(call: &http::Request<RecvStream>) -> usize {
-    let fields = call.headers().iter().map(|(name, value)| name.as_str().len() + value.len() + 32);
-    let (path, host) = (call.uri().path_and_query(), call.uri().authority());
-    fields.sum::<usize>()
-        + path.map_or(0, |it| it.as_str().len())
-        + host.map_or(0, |it| it.as_str().len())
-}
-
-impl Method {
-    fn at(path: &str) -> Result<Self, Status> {
-        Ok(match path.strip_prefix("/etcdserverpb.").unwrap_or(path) {
-            "KV/Range" => Self::Kv(|message| decode(message).map(Range)),
-            "KV/Put" => Self::Kv(|message| decode(message).map(Put)),
-            "KV/DeleteRange" => Self::Kv(|message| decode(message).map(DeleteRange)),
-            "KV/Txn" => Self::Kv(|message| decode(message).map(Txn)),
-            "KV/Compact" => Self::Kv(|message| decode(message).map(Compact)),
-            "Cluster/MemberList" => Self::Cluster(Question::MemberList),
-            "Maintenance/Alarm" => Self::Cluster(Question::Alarm),
-            "Maintenance/Status" => Self::Cluster(Question::Status),
-            "Lease/LeaseGrant" => Self::Cluster(Question::Lease(LeaseMethod::Grant)),
-            "Lease/LeaseRevoke" => Self::Cluster(Question::Lease(LeaseMethod::Revoke)),
-            "Lease/LeaseTimeToLive" => Self::Cluster(Question::Lease(LeaseMethod::TimeToLive)),
-            "Lease/LeaseLeases" => Self::Cluster(Question::Lease(LeaseMethod::Leases)),
-            "Eraser/Erase" => Self::Cluster(Question::Erase),
-            "Eraser/List" => Self::Cluster(Question::Erasures),
-            "Maintenance/MoveLeader" => Self::Cluster(Question::MoveLeader),
-            "/v3lockpb.Lock/Lock" => Self::Election(ElectionMethod::Lock),
-            "/v3lockpb.Lock/Unlock" => Self::Election(ElectionMethod::Unlock),
-            "/v3electionpb.Election/Campaign" => Self::Election(ElectionMethod::Campaign),
-            "/v3electionpb.Election/Proclaim" => Self::Election(ElectionMethod::Proclaim),
-            "/v3electionpb.Election/Leader" => Self::Election(ElectionMethod::Leader),
-            "/v3electionpb.Election/Resign" => Self::Election(ElectionMethod::Resign),
-            "Trail/Flush" => Self::Cluster(Question::Flush),
-            "Trail/Search" => Self::Cluster(Question::Search),
-            "Loader/Load" => Self::Cluster(Question::Load),
-            _ => return Err(errors::unsupported(path)),
-        })
-    }
+/// Boxes `work`, and drops `held` when that ends.
+fn holding(
+    held: impl Send + 'static,
+    work: impl Future<Output = ()> + Send + 'static,
+) -> BoxFuture<'static, ()> {
+    work.map(move |()| drop(held)).boxed()
 }
 
 #[cfg(test)]
@@ -504,9 +511,9 @@ mod tests {
 
     #[test]
     fn a_call_is_charged_for_the_size_of_its_task() {
-        fn task_bytes<A, B, C, Task>(_: impl Fn(A, B, C) -> Task) -> usize {
+        fn task_bytes<A, B, C, D, E, F, Task>(_: impl Fn(A, B, C, D, E, F) -> Task) -> usize {
             size_of::<Task>()
         }
-        assert!(task_bytes(Connection::serve_call) + (1 << 10) <= crate::quota::CALL_BYTES);
+        assert!(task_bytes(Connection::serve_unary) + (1 << 10) <= crate::quota::CALL_BYTES);
     }
 }

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use etcd_proto::ResponseHeader;
+use futures_util::FutureExt;
 use h2::{Reason, SendStream};
 use http::header::{CONTENT_TYPE, HeaderMap, HeaderValue};
 use prost::encoding::{WireType, encode_varint};
@@ -24,6 +25,7 @@ use tonic::Status;
 use crate::cork::Progress;
 use crate::gzip;
 use crate::inflow::Inflow;
+use crate::metadata::Fields;
 use crate::quota::CALL_WINDOW_BYTES;
 use crate::tables::{Piece, Tables};
 use crate::turns::Transfer;
@@ -162,7 +164,11 @@ fn streamed_message(with_prefix: &[u8]) -> Result<Bytes, Status> {
 
 /// When the client will give up on a call that has just arrived, if it says so.
 pub fn deadline(headers: &HeaderMap) -> Option<Instant> {
-    let text = headers.get("grpc-timeout")?.to_str().ok()?;
+    Fields::of(headers).deadline()
+}
+
+/// The value of `grpc-timeout`.
+pub fn parse_timeout(text: &str) -> Option<Duration> {
     let (count, unit) = text.split_at_checked(text.len().checked_sub(1)?)?;
     let unit = match unit {
         "H" => Duration::from_secs(3600),
@@ -173,7 +179,7 @@ pub fn deadline(headers: &HeaderMap) -> Option<Instant> {
         "n" => Duration::from_nanos(1),
         _ => return None,
     };
-    Instant::now().checked_add(unit.checked_mul(count.parse().ok()?)?)
+    unit.checked_mul(count.parse().ok()?)
 }
 
 pub fn decode<M: Message + Default>(message: Bytes) -> Result<M, Status> {
@@ -326,7 +332,8 @@ pub async fn respond(
     let Some(mut outgoing) = Outgoing::begin(to, tables) else { return };
     let front = front(header, &mut response);
     if outgoing.queue(front, response.split_to(response.len().min(UNPACED_BYTES_MAX))).is_some()
-        && outgoing.pace(response, || progress.is_recent()).await.is_some()
+        && (response.is_empty()
+            || Box::pin(outgoing.pace(response, || progress.is_recent())).await.is_some())
     {
         let mut trailers = HeaderMap::with_capacity(1);
         trailers.insert(Status::GRPC_STATUS, HeaderValue::from_static("0"));
@@ -362,8 +369,12 @@ fn cut_short() -> Status {
 }
 
 async fn next_frame(stream: &mut Inflow, receiving: &Progress) -> Result<Bytes, Status> {
+    // As a rule it has come with the headers, and needs no timer.
+    if let Some(arrived) = stream.next().now_or_never() {
+        return arrived.ok().flatten().ok_or_else(cut_short);
+    }
     loop {
-        match timeout(STALL_TIMEOUT, stream.next()).await {
+        match Box::pin(timeout(STALL_TIMEOUT, stream.next())).await {
             Ok(Ok(Some(piece))) => return Ok(piece),
             Err(_) if receiving.is_recent() => {}
             _ => return Err(cut_short()),

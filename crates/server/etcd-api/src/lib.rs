@@ -24,6 +24,7 @@ mod fetching;
 mod gateway;
 mod grpc;
 mod gzip;
+mod head;
 mod importer;
 mod inflow;
 mod keepalive;
@@ -74,7 +75,7 @@ use sentry::Sentry;
 pub mod decoders {
     pub use crate::gateway::methods::Method as JsonMethod;
     pub use crate::gzip::{inflate, inflated_length};
-    pub use crate::metadata::Metadata;
+    pub use crate::metadata::Fields;
     pub use crate::operations::count as count_operations;
 }
 

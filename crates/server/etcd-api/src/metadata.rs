@@ -9,12 +9,38 @@ use tonic::Status;
 
 use crate::audit::User;
 use crate::connection::Connection;
+use crate::token::SHARD_IS_UNPACKED;
 use crate::watch::Library;
 use crate::{errors, grpc};
 
 const REQUEST_ID: &str = "blindlog-request-id";
 pub const SHARD: &str = "blindlog-shard";
+const USER: &str = "blindlog-user";
+const USER_BYTES_MAX: usize = 256;
 
+/// The headers that mean something here. One pass over all costs less than looking each up.
+#[derive(Default)]
+pub struct Fields<'a> {
+    /// Of all headers, as HTTP/2 counts them.
+    pub bytes: usize,
+    pub has_token: bool,
+    has_api_version: bool,
+    is_shard_unpacked: bool,
+    agent: Field<'a>,
+    timeout: Field<'a>,
+    id: Field<'a>,
+    shard: Field<'a>,
+    user: Field<'a>,
+}
+
+#[derive(Default)]
+struct Field<'a> {
+    first: Option<&'a HeaderValue>,
+    /// Whether a later value differs.
+    is_contradicted: bool,
+}
+
+#[derive(Clone)]
 pub struct Metadata {
     pub shard: NamedShard,
     pub library: Library,
@@ -44,14 +70,85 @@ pub enum NamedShard {
     Unreadable,
 }
 
+impl<'a> Fields<'a> {
+    pub fn of(headers: &'a HeaderMap) -> Self {
+        let mut all = Self::default();
+        for (name, value) in headers {
+            all.bytes += name.as_str().len() + value.len() + 32;
+            match name.as_str() {
+                "token" => all.has_token = true,
+                "client-api-version" => all.has_api_version = true,
+                SHARD_IS_UNPACKED => all.is_shard_unpacked = true,
+                "user-agent" => all.agent.add(value),
+                "grpc-timeout" => all.timeout.add(value),
+                REQUEST_ID => all.id.add(value),
+                SHARD => all.shard.add(value),
+                USER => all.user.add(value),
+                _ => {}
+            }
+        }
+        all
+    }
+
+    pub fn check_user(&self) -> Result<(), Status> {
+        if !self.user.is_contradicted && self.user.first.is_none_or(|it| it.len() <= USER_BYTES_MAX)
+        {
+            return Ok(());
+        }
+        Err(Status::invalid_argument(format!(
+            "blindlog: a call may have one {USER}, of up to {USER_BYTES_MAX} bytes"
+        )))
+    }
+
+    pub fn user(&self) -> User {
+        User(self.user.first.cloned())
+    }
+
+    pub fn library(&self) -> Library {
+        Library::named(self.agent.text().unwrap_or_default(), self.has_api_version)
+    }
+
+    /// When the client will give up on a call that has just arrived, if it says so.
+    pub fn deadline(&self) -> Option<Instant> {
+        Instant::now().checked_add(grpc::parse_timeout(self.timeout.text()?)?)
+    }
+
+    pub fn metadata(&self) -> Metadata {
+        let id = (!self.id.is_contradicted).then(|| self.id.first.cloned());
+        Metadata {
+            shard: self.shard(),
+            library: self.library(),
+            user: self.user(),
+            deadline: self.deadline(),
+            id: id.ok_or(Rejection::InvalidId),
+        }
+    }
+
+    fn shard(&self) -> NamedShard {
+        let number = self.shard.text().and_then(|it| it.parse().ok());
+        match number.filter(|_| !self.shard.is_contradicted) {
+            Some(number) if self.is_shard_unpacked => NamedShard::InToken(number),
+            Some(number) => NamedShard::Number(number),
+            None if self.shard.first.is_some() => NamedShard::Unreadable,
+            None => NamedShard::None,
+        }
+    }
+}
+
+impl<'a> Field<'a> {
+    fn add(&mut self, value: &'a HeaderValue) {
+        self.is_contradicted |= self.first.is_some_and(|first| first != value);
+        self.first.get_or_insert(value);
+    }
+
+    fn text(&self) -> Option<&'a str> {
+        self.first?.to_str().ok()
+    }
+}
+
 impl NamedShard {
     pub fn of(headers: &HeaderMap) -> Self {
-        let mut all = headers.get_all(SHARD).iter();
-        let Some(first) = all.next() else { return Self::None };
-        let number = first.to_str().ok().and_then(|it| it.parse().ok());
-        let is_unpacked = headers.contains_key(crate::token::SHARD_IS_UNPACKED);
-        let named = if is_unpacked { Self::InToken } else { Self::Number };
-        number.filter(|_| all.all(|it| it == first)).map_or(Self::Unreadable, named)
+        Fields::of(headers).shard()
     }
 
     pub fn in_cluster(self, cluster: &config::Cluster) -> Result<Option<ShardId>, Status> {
@@ -68,21 +165,6 @@ impl NamedShard {
 }
 
 impl Metadata {
-    pub fn of(headers: &HeaderMap) -> Self {
-        let mut ids = headers.get_all(REQUEST_ID).iter();
-        let first = ids.next();
-        let id =
-            if ids.all(|id| Some(id) == first) { Ok(first) } else { Err(Rejection::InvalidId) };
-        let (library, deadline) = (Library::of(headers), grpc::deadline(headers));
-        Self {
-            shard: NamedShard::of(headers),
-            user: User::of(headers),
-            library,
-            deadline,
-            id: id.map(|id| id.cloned()),
-        }
-    }
-
     /// For a write of the Lease, Lock or Election service.
     pub(crate) fn id_of_call(
         &self,

@@ -15,7 +15,7 @@ use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Fuse};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use reactors::Place;
-use tokio::io::{AsyncBufReadExt, BufWriter};
+use tokio::io::AsyncBufReadExt;
 use tokio::net::TcpStream;
 use tokio::task::coop::unconstrained;
 use tokio::time::timeout;
@@ -44,7 +44,7 @@ pub const CONNECTION_WINDOW_BYTES: usize = 2 * CONNECTION_CALLS * CALL_WINDOW_BY
 const HEADER_BYTES_MAX: u32 = 64 << 10;
 
 pub type Tls = tokio_rustls::server::TlsStream<net::Socket>;
-type Stream = Arc<Mutex<BufWriter<Tls>>>;
+type Stream = Arc<Mutex<Tls>>;
 
 /// A struct and not an `async` block: a connection's memory goes cold between its calls, and each
 /// future inside another would be one more wait for it.
@@ -134,14 +134,11 @@ impl Session {
     fn poll_transport(&mut self) -> Poll<Result<(), h2::Error>> {
         let Self { http, calls, backlog, connection, .. } = self;
         let cx = &mut calls.context_of(Part::Transport);
-        while let Some((mut request, to)) =
-            ready!(backlog.poll_accept(cx, |cx| http.poll_accept(cx))?)
+        while let Some((request, to)) = ready!(backlog.poll_accept(cx, |cx| http.poll_accept(cx))?)
         {
             connection.tables.have_held(backlog.recent_calls());
-            crate::token::unpack(&mut request);
-            if let Some(to) = connection.screen(&request, to) {
-                // Boxed, since whatever a call last waited for keeps its task's memory.
-                calls.start(Box::pin(connection.clone().serve_call(request, to)));
+            if let Some(call) = connection.begin_call(request, to) {
+                calls.start(call);
             }
         }
         Poll::Ready(Ok(()))
@@ -256,7 +253,7 @@ impl Signs for Vitals {
 }
 
 fn socket(stream: &Stream) -> MappedMutexGuard<'_, net::Socket> {
-    MutexGuard::map(stream.lock(), |tls| tls.get_mut().get_mut().0)
+    MutexGuard::map(stream.lock(), |tls| tls.get_mut().0)
 }
 
 /// Waits for the client to close its end. Until then the kernel may still hold answers for it, and

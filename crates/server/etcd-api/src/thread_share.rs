@@ -4,7 +4,7 @@
 //! sees. So they are not counted but timed: once a name has had a turn, its connections wait in
 //! line, and the thread runs all else that is ready before each further turn.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::pin;
@@ -20,18 +20,22 @@ const TURN: Duration = Duration::from_millis(1);
 thread_local! {
     /// Only an authority can add a name.
     static SHARES: RefCell<BTreeMap<ClientId, Arc<Share>>> = RefCell::default();
+    /// How often the thread has run out of work.
+    static RESTS: Cell<u64> = const { Cell::new(0) };
 }
 
 #[derive(Default)]
 struct Share {
     /// Of the present turn.
     spent_nanos: AtomicU64,
+    /// The thread's count when that turn began.
+    rests: AtomicU64,
     line: tokio::sync::Mutex<()>,
 }
 
 /// For a thread that has run out of work, so that no name has kept another waiting.
 pub fn forget_turns() {
-    SHARES.with_borrow_mut(BTreeMap::clear);
+    RESTS.set(RESTS.get() + 1);
 }
 
 /// Runs a connection of `client`, with its calls.
@@ -63,7 +67,12 @@ pub async fn in_turns<T>(client: ClientId, work: impl Future<Output = T>) -> T {
 
 impl Share {
     fn of(client: ClientId) -> Arc<Self> {
-        SHARES.with_borrow_mut(|shares| shares.entry(client).or_default().clone())
+        let share = SHARES.with_borrow_mut(|shares| shares.entry(client).or_default().clone());
+        if share.rests.load(Relaxed) != RESTS.get() {
+            share.rests.store(RESTS.get(), Relaxed);
+            share.spent_nanos.store(0, Relaxed);
+        }
+        share
     }
 
     fn is_spent(&self) -> bool {

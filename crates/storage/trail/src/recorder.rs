@@ -277,9 +277,13 @@ impl Entry<'_> {
     pub fn witness(&mut self, keeper: &str) -> Witness {
         let serial = self.book.all.serial.fetch_add(1, Relaxed) % SERIALS;
         let (time_ms, tally) = (self.book.now_ms(), Tally::Serial(serial));
-        let opening = encode(&(keeper, &self.book.who));
-        let ending = encode(&Ending { time_ms, tally, ..Ending::default() });
-        let witness = Witness::new([&opening[..], &self.encoded, &ending].concat());
+        let statement = Vec::with_capacity(EVENT_BYTES + self.encoded.len());
+        let mut statement =
+            postcard::to_extend(&(keeper, &self.book.who), statement).expect("a Vec has room");
+        statement.extend_from_slice(&self.encoded);
+        let ending = Ending { time_ms, tally, ..Ending::default() };
+        let witness =
+            Witness::new(postcard::to_extend(&ending, statement).expect("a Vec has room"));
         self.witness = Some((witness.clone(), time_ms, tally));
         witness
     }

@@ -2,7 +2,9 @@
 //! through a crash. A [`Recorder`](crate::Recorder) reports each change as a [`Note`] in its [`Notes`].
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Wake, Waker};
 
 use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
@@ -16,6 +18,7 @@ pub enum Note<'a> {
     Events {
         sheet: u64,
         who: Option<Who>,
+        #[serde(serialize_with = "in_one_piece")]
         events: &'a [u8],
     },
     /// These sheets go to the log as this page. If it is sent again, it must keep its id.
@@ -36,12 +39,16 @@ pub enum Note<'a> {
 }
 
 /// The notes that nobody has taken yet. There are none until it is [begun](Self::begin).
-#[derive(Default)]
 pub struct Notes {
     is_begun: AtomicBool,
     pending: Mutex<Pending>,
-    arrival: Condvar,
+    arrival: Arc<Arrival>,
+    /// Wakes whoever waits for `arrival`.
+    bell: Waker,
 }
+
+#[derive(Default)]
+struct Arrival(Condvar);
 
 #[derive(Default)]
 struct Pending {
@@ -60,6 +67,19 @@ pub struct Unstored {
     pub has_overflowed: bool,
 }
 
+impl Default for Notes {
+    fn default() -> Self {
+        let (is_begun, pending, arrival): (_, _, Arc<Arrival>) = Default::default();
+        Self { is_begun, pending, bell: arrival.clone().into(), arrival }
+    }
+}
+
+impl Wake for Arrival {
+    fn wake(self: Arc<Self>) {
+        self.0.notify_one();
+    }
+}
+
 impl Notes {
     /// New sheets get other numbers than those of `earlier`.
     pub fn begin(&self, earlier: &Unstored, bytes_max: usize) {
@@ -68,7 +88,8 @@ impl Notes {
         self.is_begun.store(true, Relaxed);
     }
 
-    /// `note` is given its number, which is also returned.
+    /// `note` is given its number, which is also returned. A thread that serves clients wakes the
+    /// taker once for all the notes of its turn.
     pub fn add<'a>(&self, note: impl FnOnce(u64) -> Note<'a>) -> u64 {
         if !self.is_begun.load(Relaxed) {
             return 0;
@@ -80,14 +101,14 @@ impl Notes {
         }
         *count += 1;
         note(*count).encode(encoded);
-        self.arrival.notify_one();
+        reactors::wake_soon(&self.bell);
         *count
     }
 
     /// Blocks until there are some. Returns them, and the number of the last.
     pub fn take(&self) -> (Vec<u8>, u64) {
         let mut pending = self.pending.lock();
-        self.arrival.wait_while(&mut pending, |it| it.encoded.is_empty());
+        self.arrival.0.wait_while(&mut pending, |it| it.encoded.is_empty());
         (std::mem::take(&mut pending.encoded), pending.count)
     }
 }
@@ -105,6 +126,11 @@ impl<'a> Note<'a> {
     fn encode(&self, to: &mut Vec<u8>) {
         postcard::to_io(self, to).expect("a Vec has room");
     }
+}
+
+/// The same encoding as serde's own, which goes byte by byte.
+fn in_one_piece<S: serde::Serializer>(bytes: &&[u8], to: S) -> Result<S::Ok, S::Error> {
+    to.serialize_bytes(bytes)
 }
 
 impl Unstored {

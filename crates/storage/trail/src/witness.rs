@@ -26,7 +26,7 @@ const WITNESS: u8 = b'W';
 pub struct Witness(Option<Arc<Sent>>);
 
 struct Sent {
-    statement: Bytes,
+    statement: Vec<u8>,
     is_in_log: AtomicBool,
 }
 
@@ -41,13 +41,16 @@ pub struct Statement<'a> {
 
 impl Witness {
     pub(crate) fn new(statement: Vec<u8>) -> Self {
-        Self(Some(Arc::new(Sent { statement: statement.into(), is_in_log: false.into() })))
+        Self(Some(Arc::new(Sent { statement, is_in_log: false.into() })))
     }
 
     /// Goes in front of all else in a command.
     pub fn encode(&self, to: &mut Vec<u8>) {
         if let Some(sent) = &self.0 {
-            postcard::to_io(&(WITNESS, &sent.statement), to).expect("a Vec has room");
+            // The tag, the length, and room for a request id.
+            to.reserve(sent.statement.len() + 64);
+            postcard::to_io(&(WITNESS, sent.statement.len()), &mut *to).expect("a Vec has room");
+            to.extend_from_slice(&sent.statement);
         }
     }
 
@@ -60,7 +63,8 @@ impl Witness {
         reply
     }
 
-    pub(crate) fn is_in_log(&self) -> bool {
+    /// Whether a reply has said that the trail has all that there is to say of the call.
+    pub fn is_in_log(&self) -> bool {
         self.0.as_ref().is_some_and(|it| it.is_in_log.load(Relaxed))
     }
 

@@ -1,7 +1,7 @@
 //! What a keeper reads of a client's call before that is a request.
 
 use bytes::Bytes;
-use etcd_api::decoders::{JsonMethod, Metadata, count_operations, inflate, inflated_length};
+use etcd_api::decoders::{Fields, JsonMethod, count_operations, inflate, inflated_length};
 use etcd_proto::TxnRequest;
 use etcd_proto::request_op::Request::RequestTxn;
 use http::{HeaderMap, HeaderName, HeaderValue};
@@ -80,7 +80,10 @@ pub const METADATA: Target = Target {
         };
         let headers = HeaderMap::from_iter(split(input).as_chunks().0.iter().filter_map(field));
         let (client, put) = (("clinic", Default::default()), crate::stores::put("a"));
-        Metadata::of(&headers).request_ids(client, &put, b"").is_ok_and(|it| !it.is_empty())
+        Fields::of(&headers)
+            .metadata()
+            .request_ids(client, &put, b"")
+            .is_ok_and(|it| !it.is_empty())
     },
 };
 

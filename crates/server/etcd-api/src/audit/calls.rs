@@ -12,10 +12,8 @@ use trail::{Action, Branch, Call, Ending, Entry, Keys, Outcome, Tally, Touch, To
 
 use crate::answer::Answer;
 use crate::connection::Connection;
+use crate::metadata::Fields;
 use crate::operations::take_field;
-
-const USER: &str = "blindlog-user";
-const USER_BYTES_MAX: usize = 256;
 
 /// The fields of etcd's responses.
 const HEADER: u32 = 1;
@@ -25,7 +23,7 @@ const SUCCEEDED: u32 = 2;
 
 /// The person on whose behalf a client says that it calls.
 #[derive(Clone)]
-pub struct User(Option<HeaderValue>);
+pub struct User(pub Option<HeaderValue>);
 
 struct Gathering<'a> {
     touches: Touches<'a>,
@@ -34,18 +32,7 @@ struct Gathering<'a> {
 
 impl User {
     pub fn of(headers: &HeaderMap) -> Self {
-        Self(headers.get(USER).cloned())
-    }
-
-    pub fn check(headers: &HeaderMap) -> Result<(), Status> {
-        let mut all = headers.get_all(USER).iter();
-        if all.next().is_none_or(|first| first.len() <= USER_BYTES_MAX && all.all(|it| it == first))
-        {
-            return Ok(());
-        }
-        Err(Status::invalid_argument(format!(
-            "blindlog: a call may have one {USER}, of up to {USER_BYTES_MAX} bytes"
-        )))
+        Fields::of(headers).user()
     }
 
     pub fn call<'a>(

@@ -37,10 +37,13 @@ impl Connection {
     }
 
     /// Comes before the answer to a call that has `waited` so long, so that a crash does not drop its event.
-    pub async fn await_mark_in_trail(&self, waited: Duration) {
+    /// An event that `is_in_log` needs no place in the file.
+    pub async fn await_mark_in_trail(&self, waited: Duration, is_in_log: bool) {
         if self.book.is_used() {
             self.api.flushes.mark_start(waited).await;
-            self.api.flushes.spool.await_note(self.book.last_note()).await;
+            if !is_in_log {
+                self.api.flushes.spool.await_with_turn(self.book.last_note()).await;
+            }
             self.api.flushes.flush_if_leaving().await;
         }
     }

@@ -12,14 +12,15 @@ use std::io::{self, Read, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Once};
+use std::sync::{Arc, Once, Weak};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::Context;
 use keeper_server::Host;
+use parking_lot::Mutex;
 use segments::{Cipher, Keyring};
 use store::Account;
-use tokio::sync::watch;
+use tokio::sync::{SetOnce, watch};
 use tokio::time::timeout;
 use trail::{Note, Notes, Page, Sheet, Unstored, Who};
 
@@ -50,6 +51,19 @@ pub struct Spool {
     /// The number of the first note that the disk has refused, or 0 while the file is up to date.
     refused_from: Arc<AtomicU64>,
     is_slow: Arc<AtomicBool>,
+}
+
+/// One thread's calls that wait together.
+struct Round {
+    spool: Spool,
+    /// `None` once the wait has begun, and no more calls may join.
+    last_note: Mutex<Option<u64>>,
+    has_ended: SetOnce<()>,
+}
+
+thread_local! {
+    /// The latest.
+    static ROUND: RefCell<Weak<Round>> = const { RefCell::new(Weak::new()) };
 }
 
 pub struct Writer {
@@ -83,9 +97,35 @@ impl Spool {
         resources::threads::spawn("audit-spool", run).map(drop)
     }
 
+    /// Like [`Self::await_note`]. The calls of one turn share a timer, and a wake from the file's thread.
+    pub async fn await_with_turn(&self, number: u64) {
+        if self.must_await(number) {
+            self.join_round(number).has_ended.wait().await;
+        }
+    }
+
+    fn must_await(&self, number: u64) -> bool {
+        *self.written.borrow() < number && !self.is_slow.load(Relaxed)
+    }
+
+    fn join_round(&self, number: u64) -> Arc<Round> {
+        let extend = |round: &Arc<Round>| {
+            let mut last = round.last_note.lock();
+            round.spool.written.same_channel(&self.written)
+                && last.as_mut().map(|it| *it = number.max(*it)).is_some()
+        };
+        ROUND.with_borrow(Weak::upgrade).filter(extend).unwrap_or_else(|| {
+            let (spool, last_note) = (self.clone(), Mutex::new(Some(number)));
+            let round = Arc::new(Round { spool, last_note, has_ended: SetOnce::new() });
+            ROUND.set(Arc::downgrade(&round));
+            tokio::spawn(round.clone().run());
+            round
+        })
+    }
+
     /// Returns once the note with this number would outlive the process, unless the disk is slow.
     pub async fn await_note(&self, number: u64) {
-        if *self.written.borrow() < number && !self.is_slow.load(Relaxed) {
+        if self.must_await(number) {
             let mut written = self.written.subscribe();
             if Box::pin(timeout(PATIENCE, written.wait_for(|&it| it >= number))).await.is_err() {
                 self.is_slow.store(true, Relaxed);
@@ -139,6 +179,15 @@ impl Spool {
         }
         self.written.send_replace(last);
         goes_on
+    }
+}
+
+impl Round {
+    /// As a new task, it runs after the calls that are ready on its thread.
+    async fn run(self: Arc<Self>) {
+        let last_note = self.last_note.lock().take().expect("it runs once");
+        self.spool.await_note(last_note).await;
+        _ = self.has_ended.set(());
     }
 }
 
@@ -366,6 +415,28 @@ mod tests {
         fs::copy(&path, folder.path().join("copy")).unwrap();
         fs::rename(folder.path().join("copy"), &path).unwrap();
         assert_eq!(Run::begin(&folder).calls(), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn calls_that_wait_together_go_on_only_once_each_has_its_note_in_the_file() {
+        let spool = Spool::default();
+        let wait = |number| {
+            let spool = spool.clone();
+            tokio::spawn(async move { spool.await_with_turn(number).await })
+        };
+        let settle = || tokio::time::sleep(Duration::from_millis(1));
+        let mut calls = vec![wait(2), wait(3), wait(1)];
+        settle().await;
+        calls.push(wait(4));
+        for written in 0..=4 {
+            spool.written.send_replace(written);
+            settle().await;
+            let have_ended = Vec::from_iter(calls.iter().map(|it| it.is_finished()));
+            assert_eq!(have_ended, [written >= 3, written >= 3, written >= 3, written == 4]);
+        }
+        let began = tokio::time::Instant::now();
+        wait(5).await.unwrap();
+        assert_eq!(began.elapsed(), PATIENCE, "a disk that hangs holds no answer for longer");
     }
 
     /// UF1. Reading a process's memory at address 0 fails as a disk does.

@@ -8,7 +8,7 @@ use futures_util::{StreamExt, stream};
 use h2::RecvStream;
 
 use super::Gateway;
-use crate::connection::{Connection, header_bytes};
+use crate::connection::Connection;
 use crate::grpc::{Outgoing, Responder};
 use crate::inflow::Inflow;
 use crate::not_grpc;
@@ -17,14 +17,20 @@ use crate::not_grpc;
 pub fn serve(
     connection: Arc<Connection>,
     call: http::Request<RecvStream>,
+    header_bytes: usize,
     to: Responder,
 ) -> BoxFuture<'static, ()> {
-    Box::pin(answer(connection, call, to))
+    Box::pin(answer(connection, call, header_bytes, to))
 }
 
-async fn answer(connection: Arc<Connection>, call: http::Request<RecvStream>, mut to: Responder) {
+async fn answer(
+    connection: Arc<Connection>,
+    call: http::Request<RecvStream>,
+    header_bytes: usize,
+    mut to: Responder,
+) {
     let Connection { api, place, caller, quota, tables, sending, gateway, .. } = &*connection;
-    let (_entry, Some(_room)) = (tables.entry(), quota.call(header_bytes(&call))) else {
+    let (_entry, Some(_room)) = (tables.entry(), quota.call(header_bytes)) else {
         return to.send_reset(h2::Reason::REFUSED_STREAM);
     };
     let gateway =

@@ -120,8 +120,7 @@ async fn serve(connection: Arc<Connection>, pipe: DuplexStream) -> anyhow::Resul
     };
     let serving = async {
         while let Some((call, to)) = http.accept().await.transpose()? {
-            if let Some(to) = connection.screen(&call, to) {
-                let call = Box::pin(connection.clone().serve_call(call, to));
+            if let Some(call) = connection.begin_call(call, to) {
                 tokio::spawn(thread_share::in_turns(connection.quota.client, call));
             }
         }

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use etcd_proto::{WatchCreateRequest, WatchResponse};
 use http::HeaderMap;
-use http::header::USER_AGENT;
 use keeper::Refusal;
 use tokio::time::sleep;
 use tonic::Status;
@@ -37,14 +36,18 @@ pub enum Library {
 
 impl Library {
     pub fn of(headers: &HeaderMap) -> Self {
-        let agent = headers.get(USER_AGENT).and_then(|agent| agent.to_str().ok());
-        match agent.unwrap_or_default() {
+        crate::metadata::Fields::of(headers).library()
+    }
+
+    /// By a call's user agent, and whether it has `client-api-version`.
+    pub fn named(agent: &str, has_api_version: bool) -> Self {
+        match agent {
             agent if agent.contains("grpc-python") => Self::Python,
             agent if agent.contains("grpc-java") => Self::Java,
             agent if agent.contains("grpc-node") => Self::Node,
             agent if agent.contains("tonic") || agent == GATEWAY_AGENT => Self::Sound,
             // Go's client adds this to every call, in an interceptor that `etcd grpc-proxy` replaces.
-            _ if headers.contains_key("client-api-version") => Self::Sound,
+            _ if has_api_version => Self::Sound,
             agent if agent.is_empty() || agent.contains("grpc-go") => Self::Bare,
             _ => Self::Unknown,
         }

@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-/// Turns are this part of a call's usual time apart, so that waiting for one costs it 1.6%.
-/// That is 0.5 ms across Larkspur's WAN.
-const INTERVAL_DIVISOR: u32 = 32;
+/// Turns are this part of a call's usual time apart, so that waiting for one costs it 6% at most.
+/// That is 0.5 ms for reads that take 4. See `journal/clients-turns.md`.
+const INTERVAL_DIVISOR: u32 = 8;
 const INTERVAL_MAX: Duration = Duration::from_millis(1);
 /// While there is a [`Transfer`].
 const SHORT_INTERVAL: Duration = Duration::from_micros(250);
@@ -108,7 +108,7 @@ mod tests {
             let ended = Ended(per_second, Duration::from_micros(micros_each) * per_second);
             pace.interval(ended, now).as_micros()
         };
-        assert_eq!(micros_at(13_000, 16_000), 500);
+        assert_eq!(micros_at(13_000, 4_000), 500);
         assert_eq!(micros_at(13_000, 900_000), 1000);
         assert_eq!(micros_at(1_000, 32_000), 0, "a light load");
         assert_eq!(micros_at(10_000, 100), 0, "one call after another");

@@ -3,7 +3,7 @@
 //!
 //! | [`Need`] | when | copies for each byte freed | how fast |
 //! |---|---|---|---|
-//! | `Spare` | Writers are in a trough | Up to 4 | With what they leave of their peak rate |
+//! | `Spare` | Writers are in a trough | Up to 4, or 1 in a shallow one | With what they leave of their peak rate |
 //! | `Due` | The allowed garbage is used up | Up to 8 | In step with the writers |
 //! | `Urgent` | Writers would soon have to wait | Up to 8, or 64 if the disk is low | At full speed |
 //!
@@ -77,7 +77,8 @@ pub struct Compactor {
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Need {
     Nothing,
-    Spare,
+    /// With how many bytes may be copied for each that is freed.
+    Spare(u64),
     Due,
     /// With how often the size of a piece is doubled.
     Urgent(u64),
@@ -324,7 +325,8 @@ impl Compactor {
         let excess = garbage.saturating_sub(allowed);
         if excess == 0 && lacking == 0 && !self.has_many_files {
             let is_spare = self.load.is_trough() && garbage > allowed / SPARE_GARBAGE_DIVISOR;
-            return if is_spare { Need::Spare } else { Need::Nothing };
+            let copied_per_freed = self.load.spare_multiple().clamp(1, COPIED_PER_FREED_WHEN_SPARE);
+            return if is_spare { Need::Spare(copied_per_freed) } else { Need::Nothing };
         }
         // Of the way to where writers must wait. Pieces double three times on its last half.
         let eighths = |part: u64, whole: u64| part / whole.div_ceil(8).max(1);
@@ -408,7 +410,7 @@ impl Compactor {
         let copied_per_freed = match need {
             _ if dead.is_some() => return Ok(dead),
             Need::Nothing => return Ok(None),
-            Need::Spare => COPIED_PER_FREED_WHEN_SPARE,
+            Need::Spare(copied_per_freed) => copied_per_freed,
             Need::Due | Need::Urgent(_) => COPIED_PER_FREED_WHEN_DUE,
         };
         let limits = Limits {

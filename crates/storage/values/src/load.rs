@@ -11,6 +11,9 @@ const PEAK_MEMORY: Duration = Duration::from_hours(7 * 24);
 /// A trough is a rate below this part of the peak.
 const TROUGH_DIVISOR: f64 = 8.0;
 
+/// A trough that lasts should not cost more copying than this part of the peak.
+const LASTING_COPIES_DIVISOR: f64 = 16.0;
+
 #[derive(Default)]
 pub(crate) struct Load {
     has_ticked: bool,
@@ -44,6 +47,12 @@ impl Load {
     /// is about what the disk has already carried. An idle node gets `least` in any case.
     pub fn spare_bytes_per_second(&self, least: f64) -> f64 {
         (self.peak_bytes_per_second / 2.0).max(least) * self.depth()
+    }
+
+    /// How many bytes may be copied for each that writers add, for as long as they keep this rate.
+    pub fn spare_multiple(&self) -> u64 {
+        let rate = LASTING_COPIES_DIVISOR * self.bytes_per_second;
+        if rate < 1.0 { u64::MAX } else { (self.peak_bytes_per_second / rate) as u64 }
     }
 
     /// From 0 at the edge of a trough, to 1 when idle.

@@ -146,6 +146,15 @@ fn a_trough_that_lasts_copies_at_most_four_bytes_for_each_written() {
 }
 
 #[test]
+fn a_shallow_trough_that_lasts_copies_at_most_a_byte_for_each_written() {
+    let mut rig = Rig::full(Arc::new(MemoryDisk::new()));
+    rig.run(1, RECORDS);
+    let (copied_bytes, _) = rig.run(1, 2 * RECORDS);
+    assert!(copied_bytes < 2 * LIVE_BYTES, "{copied_bytes}");
+    assert!(rig.garbage_bytes() < ALLOWED_BYTES * 3 / 4, "{}", rig.garbage_bytes());
+}
+
+#[test]
 fn writers_that_outrun_the_compactor_are_slowed_and_not_stopped() {
     let mut rig = Rig::full(Arc::new(MemoryDisk::new()));
     rig.run(0, 1000);

@@ -18,7 +18,7 @@ use crate::{Result, ShareReader};
 const QUEUED_MAX: usize = 64;
 
 /// How long its thread rests when it has nothing to do, and when a compaction is ahead of its pace.
-const IDLE_PAUSE: Duration = Duration::from_millis(25);
+const IDLE_PAUSE: Duration = Duration::from_millis(100);
 const PACED_PAUSE: Duration = Duration::from_millis(8);
 
 /// How often a writer that is held back looks again.

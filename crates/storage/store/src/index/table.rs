@@ -171,11 +171,13 @@ impl TableReader {
         std::iter::from_fn(next)
     }
 
+    pub fn may_have(&self, hash: u64) -> Result<bool> {
+        Ok(self.filter.as_ref().map_or(Ok(true), |filter| filter.maybe_contains_hash(hash))?)
+    }
+
     /// `hash` is the filter's hash of `key`. A table has at most one version of a key.
     pub fn get(&self, key: &[u8], hash: u64, wait: Wait) -> Result<Option<InternalValue>> {
-        if let Some(filter) = &self.filter
-            && !filter.maybe_contains_hash(hash)?
-        {
+        if !self.may_have(hash)? {
             return Ok(None);
         }
         let Some(handle) = self.blocks_from(key, wait)?.next() else { return Ok(None) };

@@ -164,15 +164,25 @@ fn unreadable(_: postcard::Error) -> Error {
 
 pub fn find(runs: &[Run], key: &[u8], wait: Wait) -> Result<Option<InternalValue>> {
     let hash = Bloom::get_hash(key);
-    for run in runs {
-        if let Some(table) = tables_from(run, key).first()
-            && table.first_key() <= key
-            && let Some(item) = table.get(key, hash, wait)?
-        {
+    for table in tables_over(runs, key) {
+        if let Some(item) = table.get(key, hash, wait)? {
             return Ok(Some(item));
         }
     }
     Ok(None)
+}
+
+/// Asks only the filters, which are in memory.
+pub fn may_have(runs: &[Run], key: &[u8]) -> Result<bool> {
+    let hash = Bloom::get_hash(key);
+    tables_over(runs, key)
+        .map(|table| table.may_have(hash))
+        .process_results(|mut it| it.contains(&true))
+}
+
+fn tables_over<'a>(runs: &'a [Run], key: &[u8]) -> impl Iterator<Item = &'a Arc<TableReader>> {
+    runs.iter()
+        .filter_map(move |run| tables_from(run, key).first().filter(|it| it.first_key() <= key))
 }
 
 /// The newest item of each key, ascending, with labels and tombstones.

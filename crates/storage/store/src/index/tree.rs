@@ -21,7 +21,7 @@ use super::levels::{self, Levels, Merge};
 use super::table::{self, Listing, TableReader};
 use super::tables::{
     CANARY_KEY, DELETED, DERIVED_FIRST_BYTES, DERIVED_KEYS, LABEL_KEY, Label, Run, encode_key,
-    find, items, read_error,
+    find, items, may_have, read_error,
 };
 use super::writer::write_table;
 use super::{Memtable, failed_reads, v8};
@@ -115,13 +115,16 @@ impl Tree {
         beneath: &[Run],
     ) -> Result<()> {
         let mut encoded = encode_key(&[]);
-        let prefix_bytes = encoded.len();
+        let (prefix_bytes, own) = (encoded.len(), self.runs());
         let rows = memtable.packed().map(|(key, row)| {
             encoded.truncate(prefix_bytes);
             encoded.extend_from_slice(key);
             let is_gone = row == DELETED && find(beneath, &encoded, Wait::ForDisk)?.is_none();
-            Ok(item(&encoded, (!is_gone).then_some(row)))
+            // A row that came and went between two checkpoints has nothing to hide.
+            let is_needed = !is_gone || may_have(&own, &encoded)?;
+            Ok(is_needed.then(|| item(&encoded, (!is_gone).then_some(row))))
         });
+        let rows = rows.filter_map(Result::transpose);
         let label = postcard::to_stdvec(label).expect("a Vec has room");
         let (first, rest) = derived.split_at(derived.len().min(DERIVED_FIRST_BYTES));
         let others = [

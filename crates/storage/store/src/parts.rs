@@ -4,11 +4,13 @@
 //! about one size. What a step covers does not depend on the machine; only the number of threads does.
 
 use std::sync::LazyLock;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 
 use crate::index::map_in_lanes;
-use crate::{Result, Row, Snapshot, View};
+use crate::snapshot::State;
+use crate::{Reader, Result, Row, Snapshot, View};
 
 /// One step of a pass takes up to this many parts.
 pub const PARTS_PER_STEP: usize = 8;
@@ -31,7 +33,26 @@ pub fn side_by_side<P: Sync, T: Send + Sync>(
     map_in_lanes(&Vec::from_iter(parts), threads, work).collect()
 }
 
+impl Reader {
+    /// How many parts a step of the checks after a start should take. It is one while clients write.
+    pub fn parts_per_check(&self) -> usize {
+        self.shared.parts_per_check.load(Ordering::Relaxed)
+    }
+}
+
 impl Snapshot {
+    /// For a long scan that reads no body. It keeps the index's tables on the disk, but no entry or value.
+    pub(crate) fn without_pin(&self) -> Self {
+        let state = State { pin: Default::default(), ..State::clone(&self.state) };
+        Self { state: state.into(), shared: self.shared.clone() }
+    }
+
+    /// Whether the disk could spare the room if merges replaced all of its tables.
+    pub(crate) fn has_room_to_linger(&self) -> bool {
+        let (index, space) = (self.state.checkpoint.size(), *self.shared.space.lock());
+        !space.is_low && space.ample_bytes > index.young_bytes + index.old_bytes
+    }
+
     /// About how many rows a part has.
     pub fn part_rows(&self) -> usize {
         self.shared.options.census_step_rows.div_ceil(4)
@@ -44,10 +65,11 @@ impl Snapshot {
         self.state.checkpoint.part_ends((from, to), blocks, count)
     }
 
-    /// One step of a pass. Returns what `pick` made of the rows, in their order, and where to go on.
+    /// One step of a pass, over so many `parts`. Returns what `pick` made of the rows, in their order, and where to go on.
     pub(crate) fn scan_step<T: Send + Sync>(
         &self,
         from: &[u8],
+        parts: usize,
         pick: impl Fn(&[u8], Row) -> Result<Option<T>> + Sync,
     ) -> Result<(Vec<Vec<T>>, Option<Bytes>)> {
         let scan = |from: &[u8], to: Option<&[u8]>, rows_max| {
@@ -58,7 +80,7 @@ impl Snapshot {
             }
             Ok((picked, rows.next().transpose()?.map(|(key, _)| key)))
         };
-        let ends = self.part_ends(from, None, PARTS_PER_STEP);
+        let ends = self.part_ends(from, None, parts);
         if ends.is_empty() {
             let step_rows = self.shared.options.census_step_rows;
             return scan(from, None, step_rows).map(|(picked, next)| (vec![picked], next));

@@ -56,6 +56,7 @@ pub(crate) struct Shared {
     /// Whether the index was empty at this opening, and so owes nothing to what the disk held.
     pub is_index_new: bool,
     pub has_passed_census: AtomicBool,
+    pub parts_per_check: std::sync::atomic::AtomicUsize,
     pub old_rows: crate::v8::OldRows,
     pub clear_bytes: AtomicU64,
     pub purged_below: AtomicU64,
@@ -111,7 +112,7 @@ impl Reader {
     }
 
     /// Whether the index was made from the log since the opening, or has passed the census.
-    pub(crate) fn is_index_checked(&self) -> bool {
+    pub fn is_index_checked(&self) -> bool {
         self.shared.is_index_new || self.shared.has_passed_census.load(Ordering::Relaxed)
     }
 
@@ -321,6 +322,7 @@ impl Shared {
             entries,
             is_index_new,
             has_passed_census: AtomicBool::new(false),
+            parts_per_check: crate::PARTS_PER_STEP.into(),
             purged_below: AtomicU64::new(0),
             old_rows: Default::default(),
             demand: Demand::default(),

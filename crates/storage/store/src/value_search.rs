@@ -46,10 +46,13 @@ impl ValueSearch {
         let (Some(&first), Some(&last)) = (self.addresses.first(), self.addresses.last()) else {
             return Ok(Some(FoundValues { values: Vec::new(), end: self.from }));
         };
-        let (wanted, next_key) = snapshot.scan_step(&self.next_key, |_, row| {
-            let address = row.address().filter(|it| (first..=last).contains(it));
-            Ok(address.and_then(|it| self.addresses.binary_search(&it).ok()).map(|at| (at, row)))
-        })?;
+        let (wanted, next_key) =
+            snapshot.scan_step(&self.next_key, crate::PARTS_PER_STEP, |_, row| {
+                let address = row.address().filter(|it| (first..=last).contains(it));
+                Ok(address
+                    .and_then(|it| self.addresses.binary_search(&it).ok())
+                    .map(|at| (at, row)))
+            })?;
         let (positions, wanted): (Vec<_>, Vec<_>) = wanted.into_iter().flatten().unzip();
         for (position, value) in positions.into_iter().zip(snapshot.value_refs(&wanted)?) {
             self.found_count += usize::from(self.found[position].replace(value).is_none());

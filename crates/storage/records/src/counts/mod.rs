@@ -110,7 +110,7 @@ impl Counts {
 
     /// Counts some buckets or their first parts, if any is due. Returns the work that it took.
     fn recount_next(&self, store: &Reader) -> Result<Option<u64>, Error> {
-        let due = self.state.lock().begin_recounts();
+        let due = self.state.lock().begin_recounts(store.parts_per_check());
         if due.is_empty() {
             return Ok(None);
         }
@@ -243,11 +243,11 @@ impl State {
         self.recounting.insert(from.clone(), Recounting { to: to.clone(), changes: Vec::new() });
     }
 
-    /// Those that are due go before the check after a start.
-    fn begin_recounts(&mut self) -> Vec<Due> {
+    /// Those that are due go before the check after a start, which takes `checked` at once.
+    fn begin_recounts(&mut self, checked: usize) -> Vec<Due> {
         let mut fences = Vec::from_iter(self.buckets.due().take(PARTS_PER_STEP).cloned());
         if let Some(from) = self.unchecked_from.as_ref().filter(|_| fences.is_empty()) {
-            fences.extend(self.buckets.fences_over(from, None).take(PARTS_PER_STEP));
+            fences.extend(self.buckets.fences_over(from, None).take(checked));
         }
         let begin = |fence: Bytes| {
             let (from, bucket, to) = self.buckets.around(&fence);

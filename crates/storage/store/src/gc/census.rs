@@ -4,8 +4,8 @@
 //! Cleaning drops every row that the index lacks, and a release every value. So neither rests on
 //! an index from the disk until the census has passed.
 //!
-//! It takes minutes in a large store, and one snapshot would keep every table that was merged
-//! meanwhile. So it moves on to newer ones, and counts again the rows that have changed behind it.
+//! It takes minutes in a large store, and its snapshot keeps every table that is merged meanwhile.
+//! It can move on to newer ones, but must then look up each row that has changed behind it.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -16,7 +16,7 @@ use paxos::{Address, Slot};
 use super::address_set::AddressSet;
 use crate::row::{Body, Footprint};
 use crate::totals::Totals;
-use crate::{Error, Result, Row, Snapshot, batch, side_by_side};
+use crate::{Error, PARTS_PER_STEP, Result, Row, Snapshot, batch, side_by_side};
 
 /// A round must take less time than clients took to make its changes, or the next is longer. So one
 /// step takes this many times as many changes as it scans rows, and looks them up on several threads.
@@ -71,20 +71,26 @@ struct Changes {
 impl Census {
     /// `snapshot` must have all rows.
     pub fn new(snapshot: Snapshot) -> Self {
+        let snapshot = snapshot.without_pin();
         let (values, sum, died, changes) = Default::default();
         let (next_key, heaps) = (Some(Bytes::new()), vec![Vec::new(); HEAPS]);
         Self { snapshot, next_key, sum, values, heaps, died, changes, spare_steps: SPARE_STEPS_MAX }
     }
 
-    /// Returns true once it has seen all rows.
-    pub fn step(&mut self) -> Result<bool> {
+    /// The headers from here on must not be trimmed.
+    pub fn needs_log_from(&self) -> Slot {
+        self.changes.as_ref().map_or(self.snapshot.applied(), |it| it.unread.start)
+    }
+
+    /// Scans so many `parts`. Returns true once it has seen all rows.
+    pub fn step(&mut self, parts: usize) -> Result<bool> {
         let step_rows = self.snapshot.shared.options.census_step_rows;
         self.spare_steps -= 1;
         self.recount(step_rows * CHANGES_PER_ROW)?;
         if self.changes.is_some() {
             return Ok(false);
         }
-        self.scan()?;
+        self.scan(parts)?;
         self.spare_steps = (self.spare_steps + STEPS_PER_SCAN_MAX).min(SPARE_STEPS_MAX);
         let waiting_max = if self.next_key.is_some() { step_rows * WAITING_STEPS } else { 0 };
         let mut added = 0;
@@ -100,7 +106,7 @@ impl Census {
             return Ok(false);
         }
         self.died.sort_unstable();
-        let rest = self.died.len().saturating_sub(step_rows);
+        let rest = self.died.len().saturating_sub(step_rows * 4);
         self.values.remove(&self.died.split_off(rest));
         Ok(self.died.is_empty())
     }
@@ -108,7 +114,7 @@ impl Census {
     /// Goes on in the present snapshot, once it has caught up with its own.
     pub fn move_on(&mut self) {
         if self.changes.is_none() && self.next_key.is_some() && self.spare_steps > 0 {
-            let present = self.snapshot.renewed();
+            let present = self.snapshot.renewed().without_pin();
             let unread = self.snapshot.applied()..present.applied();
             let before = std::mem::replace(&mut self.snapshot, present);
             self.changes = Some(Changes { before, unread, keys: BTreeSet::new() });
@@ -128,11 +134,11 @@ impl Census {
         )))
     }
 
-    fn scan(&mut self) -> Result<()> {
+    fn scan(&mut self, parts: usize) -> Result<()> {
         let Some(from) = self.next_key.take() else { return Ok(()) };
         let snapshot = &self.snapshot;
         let slots = snapshot.trim()..snapshot.applied();
-        let (parts, next_key) = snapshot.scan_step(&from, |key, row| {
+        let (parts, next_key) = snapshot.scan_step(&from, parts, |key, row| {
             if !matches!(row.body, Body::Logged(place) if slots.contains(&place.slot)) {
                 return Err(Error::damaged("the index has a row that the log does not"));
             }
@@ -203,7 +209,7 @@ impl Snapshot {
     /// Takes a whole census at once. The store must [have all rows](crate::Reader::has_all_rows).
     pub fn check_totals(&self) -> Result<()> {
         let mut census = Census::new(self.clone());
-        while !census.step()? {}
+        while !census.step(PARTS_PER_STEP)? {}
         census.check()
     }
 }

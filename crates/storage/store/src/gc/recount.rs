@@ -1,5 +1,8 @@
 //! A [`Recount`] makes an [`Inventory`] after each opening: first from the saved list, if there is one,
 //! and then in any case from a [`Census`]. So a wrong list does not outlive the next start.
+//!
+//! With that list and room on the disk, little waits for the census. It then keeps one snapshot and
+//! looks nothing up. While clients write, it and the state machine's own check use one core.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -11,13 +14,16 @@ use super::inventory::Inventory;
 use super::live_file::Loader;
 use crate::reader::Shared;
 use crate::totals::Totals;
-use crate::{Result, Snapshot};
+use crate::{PARTS_PER_STEP, Result, Snapshot};
 
 pub(super) struct Recount {
     shared: Arc<Shared>,
     stage: Stage,
     /// The log's end and totals when it began. The files may lack any value below that.
     began_at: (Slot, Totals),
+    has_given_inventory: bool,
+    /// The log's end at the last step.
+    seen_end: Slot,
 }
 
 enum Stage {
@@ -40,7 +46,8 @@ impl Recount {
             Some(loader) => Stage::Loading(loader.into()),
             None => counting(&shared),
         };
-        Self { stage, began_at: (mark.chain.end(), mark.totals), shared }
+        let (began_at, seen_end) = ((mark.chain.end(), mark.totals), mark.chain.end());
+        Self { stage, began_at, has_given_inventory: false, seen_end, shared }
     }
 
     /// The headers from here on must not be trimmed.
@@ -48,7 +55,8 @@ impl Recount {
         match &self.stage {
             Stage::Loading(loader) => loader.end(),
             Stage::CatchingUp { inventory, .. } => inventory.live.end,
-            Stage::Counting(_) | Stage::Done => Slot::LIMIT,
+            Stage::Counting(census) => census.needs_log_from(),
+            Stage::Done => Slot::LIMIT,
         }
     }
 
@@ -63,7 +71,8 @@ impl Recount {
 
     /// Takes a step. An inventory that it returns ends at `least_end` or later.
     pub fn step(&mut self, least_end: Slot, end: Slot) -> Result<Option<Box<Inventory>>> {
-        let shared = &self.shared;
+        let is_urgent = self.is_urgent();
+        let (parts, shared) = (self.choose_parts(is_urgent), &self.shared);
         match &mut self.stage {
             Stage::Loading(loader) => match loader.step(&*shared.disk) {
                 Some(false) => {}
@@ -78,7 +87,10 @@ impl Recount {
                 }
             },
             Stage::Counting(census) => {
-                if let Some(inventory) = count(census, shared)? {
+                if is_urgent {
+                    census.move_on();
+                }
+                if let Some(inventory) = count(census, parts, shared)? {
                     self.stage = Stage::CatchingUp { inventory, is_counted: true };
                 }
             }
@@ -99,7 +111,27 @@ impl Recount {
         let Stage::CatchingUp { inventory, .. } = std::mem::replace(&mut self.stage, next) else {
             unreachable!("matched above")
         };
+        self.has_given_inventory = true;
         Ok(Some(inventory))
+    }
+
+    /// Until it has an inventory, no value is freed or found missing.
+    fn is_urgent(&self) -> bool {
+        matches!(&self.stage, Stage::Counting(census) if !self.has_given_inventory
+            || self.shared.state().lacks_values
+            || !census.snapshot.has_room_to_linger())
+    }
+
+    /// One part after a step during which the log grew, and twice the last number after any other.
+    fn choose_parts(&mut self, is_urgent: bool) -> usize {
+        let (end, chosen) = (self.shared.state().mark.chain.end(), &self.shared.parts_per_check);
+        let parts = match std::mem::replace(&mut self.seen_end, end) < end {
+            _ if is_urgent => PARTS_PER_STEP,
+            true => 1,
+            false => PARTS_PER_STEP.min(2 * chosen.load(Ordering::Relaxed)),
+        };
+        chosen.store(parts, Ordering::Relaxed);
+        parts
     }
 }
 
@@ -107,9 +139,8 @@ fn counting(shared: &Arc<Shared>) -> Stage {
     Stage::Counting(Census::new(Snapshot { state: shared.state(), shared: shared.clone() }).into())
 }
 
-fn count(census: &mut Census, shared: &Shared) -> Result<Option<Box<Inventory>>> {
-    census.move_on();
-    if !census.step()? {
+fn count(census: &mut Census, parts: usize, shared: &Shared) -> Result<Option<Box<Inventory>>> {
+    if !census.step(parts)? {
         return Ok(None);
     }
     match census.check() {

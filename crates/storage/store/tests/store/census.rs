@@ -8,10 +8,10 @@ use paxos::Address;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use segments::MemoryDisk;
-use store::{Folder, Options};
+use store::{Folder, Options, Pass};
 
 use crate::rig::{Rig, in_memory};
-use crate::script::{delete, put};
+use crate::script::{Step, delete, put};
 use crate::values::scaled;
 
 #[test]
@@ -120,6 +120,51 @@ fn a_saved_list_and_the_headers_after_it_give_the_live_values_before_any_census(
         let (leader, folder, _) = with_a_saved_list(seed);
         assert!(steps_to_a_true_list(&leader, &folder) <= 2);
     }
+}
+
+#[test]
+fn with_a_saved_list_the_census_gives_way_to_writes_and_outlasts_a_trim() {
+    let (mut leader, folder, _) = with_a_saved_list(0);
+    let mut standby = folder.open().unwrap();
+    let (began, mut steps) = (standby.reader.applied(), 0);
+    while !standby.reader.is_index_checked() {
+        let pass = (steps % 10 == 5).then_some(Step::BeginPass(Pass::Headers));
+        leader.write([put(steps * 37 % 1000, 1024)].into_iter().chain(pass).collect());
+        if steps % 10 == 5 {
+            leader.idle();
+        }
+        let new = leader.log.iter().filter(|it| it.tag.slot >= standby.reader.applied());
+        standby.applier.apply(new.cloned().collect()).unwrap();
+        standby.flusher.work().unwrap();
+        standby.maintainer.work().unwrap();
+        assert!(steps < 2 || standby.reader.parts_per_check() == 1);
+        steps += 1;
+    }
+    assert!(steps > 40 && standby.reader.chain().start() > began);
+    standby.settle().unwrap();
+    let live = standby.reader.snapshot().live().unwrap().clone();
+    let rows = BTreeMap::from_iter(leader.log.iter().flat_map(|it| store::references(it).unwrap()));
+    assert!(rows.into_values().flatten().all(|it| live.contains(it.address)));
+    for _ in 0..3 {
+        standby.maintainer.work().unwrap();
+    }
+    assert_eq!(standby.reader.parts_per_check(), store::PARTS_PER_STEP);
+}
+
+#[test]
+fn on_a_low_disk_the_census_does_not_give_way() {
+    let (mut leader, folder, disk) = with_a_saved_list(0);
+    let mut standby = folder.open().unwrap();
+    (0..3).for_each(|_| standby.maintainer.work().unwrap());
+    disk.set_capacity(0);
+    for step in 0..10 {
+        leader.write(vec![put(step, 10)]);
+        let new = leader.log.iter().filter(|it| it.tag.slot >= standby.reader.applied());
+        standby.applier.apply(new.cloned().collect()).unwrap();
+        standby.maintainer.work().unwrap();
+    }
+    assert!(standby.reader.snapshot().live().is_some() && !standby.reader.is_index_checked());
+    assert_eq!(standby.reader.parts_per_check(), store::PARTS_PER_STEP);
 }
 
 #[test]

@@ -504,7 +504,7 @@ impl Transaction {
     /// Writes a row again that was alive when it was scanned, unless it has died since: a delete in
     /// flight must not be undone. If `is_redealt`, its value gets a new key and address.
     pub(crate) fn rewrite(&mut self, old: OldRow, is_redealt: bool) -> Result<()> {
-        let OldRow { slot, key, mut row, judged_at } = old;
+        let OldRow { slot, key, mut row, judged_at, .. } = old;
         let hashed = Hashed::new(&key);
         let is_alive = match self.in_flight.get(hashed) {
             Some((last, _)) => last == slot,

@@ -1,12 +1,15 @@
 //! A [`ScanJob`] is the slow part of cleaning, and runs apart from the executor, which has clients
 //! to serve. One kind reads the oldest entries, and the other drops those of their rows that are
 //! already dead. That takes a lookup of some 3 µs for each row, so several of those run side by side.
+//! For a pass over a large store, a third kind finds [`LiveRows`], which need no lookup.
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 
 use paxos::Slot;
 
+use super::live_rows::{LiveRows, Marking};
 use crate::batch;
 use crate::row::Short;
 use crate::{Error, Result, Row, Snapshot};
@@ -24,13 +27,15 @@ pub struct ScanJob {
 
 pub(crate) enum Task {
     Read { slots: Range<Slot>, bytes_max: usize },
-    Judge(Vec<Chunk>),
+    Judge(Vec<Chunk>, Option<Arc<LiveRows>>),
+    Mark(Box<Marking>),
 }
 
-/// What a job returns: a chunk for each entry.
+/// What a job returns. There is a chunk for each entry.
 pub enum Scanned {
     Read(Vec<Chunk>),
     Judged(Vec<Chunk>),
+    Marked(Box<Marking>),
 }
 
 /// The rows of some old slots that were alive a moment ago.
@@ -43,6 +48,8 @@ pub struct Chunk {
 
 pub(crate) struct OldRow {
     pub slot: Slot,
+    /// That of its [`Place`](crate::row::Place).
+    pub offset: u32,
     pub key: Short,
     pub row: Row,
     /// It was alive when this was the first slot not applied.
@@ -53,7 +60,8 @@ impl ScanJob {
     pub fn run(self) -> Result<Scanned> {
         match self.task {
             Task::Read { slots, bytes_max } => read(&self.pin, slots, bytes_max).map(Scanned::Read),
-            Task::Judge(chunks) => judge(&self.pin, chunks).map(Scanned::Judged),
+            Task::Judge(chunks, live) => judge(&self.pin, chunks, live).map(Scanned::Judged),
+            Task::Mark(mut marking) => marking.step(&self.pin).map(|()| Scanned::Marked(marking)),
         }
     }
 }
@@ -69,6 +77,7 @@ fn read(pin: &Snapshot, slots: Range<Slot>, bytes_max: usize) -> Result<Vec<Chun
         let puts = batch.writes.into_iter().filter_map(|write| Some((write.key, write.put?)));
         let rows = VecDeque::from_iter(puts.map(|(key, put)| OldRow {
             slot,
+            offset: put.place.offset,
             key: key.into(),
             row: match put.place.value_ref() {
                 Some(value) => Row::referring(put.head, value),
@@ -86,19 +95,29 @@ fn read(pin: &Snapshot, slots: Range<Slot>, bytes_max: usize) -> Result<Vec<Chun
 }
 
 /// `committed` was taken after the entries were read, so it shows every one of them.
-fn judge(committed: &Snapshot, mut chunks: Vec<Chunk>) -> Result<Vec<Chunk>> {
-    let keys = chunks.iter().flat_map(|chunk| &chunk.rows).map(|old| &old.key[..]);
-    let present = committed.get_all(&Vec::from_iter(keys))?;
+fn judge(
+    committed: &Snapshot,
+    mut chunks: Vec<Chunk>,
+    live: Option<Arc<LiveRows>>,
+) -> Result<Vec<Chunk>> {
+    let rows = || chunks.iter().flat_map(|chunk| &chunk.rows);
+    let are_vouched_for = match live {
+        Some(live) => live.vouch_for(&chunks, committed)?,
+        None => vec![false; rows().count()],
+    };
+    let doubtful = || rows().zip(&are_vouched_for).filter(|it| !it.1).map(|it| it.0);
+    let present = committed.get_all(&Vec::from_iter(doubtful().map(|old| &old.key[..])))?;
     // Such a row would pass for the one that replaced the write, and both would be trimmed.
-    let mut pairs = chunks.iter().flat_map(|chunk| &chunk.rows).zip(&present);
+    let mut pairs = doubtful().zip(&present);
     if pairs.any(|(old, row)| row.as_ref().is_some_and(|row| row.is_before(old.slot))) {
         return committed.shared.watch(Err(Error::damaged("the index has missed a write")));
     }
-    let mut present = present.into_iter();
+    let (mut are_vouched_for, mut present) = (are_vouched_for.into_iter(), present.into_iter());
     for chunk in &mut chunks {
         chunk.rows.retain_mut(|old| {
             old.judged_at = committed.applied();
-            present.next().flatten().is_some_and(|row| row.is_from(old.slot))
+            are_vouched_for.next() == Some(true)
+                || present.next().flatten().is_some_and(|row| row.is_from(old.slot))
         });
     }
     Ok(chunks)

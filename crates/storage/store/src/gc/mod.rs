@@ -19,6 +19,7 @@ mod inventory;
 mod job;
 mod live;
 mod live_file;
+mod live_rows;
 mod pacer;
 mod purge;
 mod recount;

@@ -5,6 +5,7 @@
 use std::time::{Duration, SystemTime};
 
 use super::job::Chunk;
+use super::live_rows::RewrittenSlots;
 use super::pacer::{Pacer, Run};
 use crate::draft::Draft;
 use crate::totals::Totals;
@@ -21,6 +22,7 @@ const READ_AHEAD_ROWS: usize = 32;
 
 pub(crate) struct Rewriter {
     pub pacer: Pacer,
+    pub rewritten: RewrittenSlots,
     options: Options,
     /// The rest of a chunk whose values are being dealt afresh.
     unfinished: Option<Chunk>,
@@ -35,6 +37,7 @@ impl Rewriter {
         let pacer = Pacer::new(options.clone(), totals);
         Self {
             pacer,
+            rewritten: RewrittenSlots::default(),
             options,
             unfinished: None,
             redeal_credit_bytes: 0,
@@ -62,7 +65,9 @@ impl Rewriter {
         tx.allow_garbage(self.pacer.budget(run.after).garbage_bytes_max);
         let mut batches = Vec::new();
         if let Some(chunk) = chunk.or(self.unfinished.take_if(|_| has_room)) {
+            let first_own = tx.slot() + u64::from(tx.open_bytes() > 0);
             self.rewrite_chunk(chunk, run, tx, &mut batches)?;
+            (first_own.0..tx.slot().0).for_each(|slot| self.rewritten.note(paxos::Slot(slot)));
             meters::cleaned_bytes(self.options.shard.0)
                 .inc_by(batches.iter().map(|it| it.bytes() as u64).sum());
         }

@@ -4,11 +4,13 @@
 //! handed out in even chunks, which go along with clients' commands and need no turn of their own.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use paxos::Slot;
 
 use super::job::{CHUNK_ROWS_MAX, Chunk, ScanJob, Scanned, Task};
-use crate::{Executor, Reader, Standing};
+use super::live_rows::{LiveRows, Marking, RewrittenSlots};
+use crate::{Executor, Pass, Reader, Snapshot, Standing};
 
 /// A job that finds much owed reads up to this many times the least.
 const JOB_GROWTH: u64 = 4;
@@ -42,6 +44,16 @@ pub struct Scanner {
     ready: VecDeque<Chunk>,
     /// No chunk that is handed out goes past this.
     end: Slot,
+    marks: Marks,
+    rewritten: RewrittenSlots,
+}
+
+/// What is known of the [`LiveRows`].
+enum Marks {
+    None,
+    /// Empty while a job has it.
+    Coming(Option<Box<Marking>>),
+    Ready(Arc<LiveRows>),
 }
 
 impl Scanner {
@@ -58,6 +70,8 @@ impl Scanner {
             is_executor_busy: false,
             ready: VecDeque::new(),
             end: Slot::LIMIT,
+            marks: Marks::None,
+            rewritten: executor.rewriter.rewritten.clone(),
         }
     }
 
@@ -70,13 +84,24 @@ impl Scanner {
 
     /// A job that is due. One may be reading at a time, and several judging.
     pub fn next_job(&mut self) -> Option<ScanJob> {
-        let task = self.next_judging().or_else(|| self.next_reading())?;
-        Some(ScanJob { pin: self.reader.snapshot(), task })
+        let task = self.next_judging().or_else(|| self.next_reading());
+        let (task, pin) = (task.or_else(|| self.next_marking())?, self.reader.snapshot());
+        if let Task::Read { slots, .. } = &task {
+            self.begin_marking(slots.start, &pin);
+        }
+        Some(ScanJob { pin, task })
     }
 
     /// Takes in what a job returned.
     pub fn finish(&mut self, scanned: Scanned) {
         match scanned {
+            Scanned::Marked(marking) => {
+                self.marks = match marking.is_worthwhile(self.next.unwrap_or_default()) {
+                    false => Marks::None,
+                    true if marking.is_done() => Marks::Ready(marking.into_rows().into()),
+                    true => Marks::Coming(Some(marking)),
+                };
+            }
             Scanned::Read(chunks) => {
                 self.next = Some(chunks.last().expect("at least one entry is read").slots.end);
                 self.read_bytes += chunks.iter().map(|chunk| chunk.bytes).sum::<u64>();
@@ -139,7 +164,32 @@ impl Scanner {
             rows += next.rows.len();
             chunks.push(next);
         }
-        Some(Task::Judge(chunks))
+        let Marks::Ready(live) = &self.marks else { return Some(Task::Judge(chunks, None)) };
+        let live = live.clone();
+        if chunks[chunks.len() - 1].slots.end >= live.end() {
+            self.marks = Marks::None;
+        }
+        Some(Task::Judge(chunks, Some(live)))
+    }
+
+    /// Only for a pass over the headers alone that has far to go: a scan costs a tenth of all lookups.
+    fn begin_marking(&mut self, from: Slot, snapshot: &Snapshot) {
+        let totals = &snapshot.state.mark.totals;
+        let end = totals.rewrite_below.min(snapshot.applied());
+        if matches!(self.marks, Marks::None)
+            && let Some(pass) = totals.pass().filter(|it| it.kind == Pass::Headers)
+            && from + pass.slots_total / 8 < end
+            && totals.live_bytes >= snapshot.shared.options.unsaved_header_bytes
+            && snapshot.has_room_to_linger()
+        {
+            let marking = Marking::new(snapshot, from, end, self.rewritten.clone());
+            self.marks = Marks::Coming(Some(marking.into()));
+        }
+    }
+
+    fn next_marking(&mut self) -> Option<Task> {
+        let Marks::Coming(marking) = &mut self.marks else { return None };
+        marking.take().map(Task::Mark)
     }
 
     fn next_reading(&mut self) -> Option<Task> {

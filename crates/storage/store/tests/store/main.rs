@@ -10,6 +10,7 @@ mod erasure;
 mod failed_reads;
 mod false_values;
 mod index;
+mod live_rows;
 mod long_keys;
 mod model;
 mod pipeline;

@@ -172,12 +172,13 @@ impl Scanner {
         Some(Task::Judge(chunks, Some(live)))
     }
 
-    /// Only for a pass over the headers alone that has far to go: a scan costs a tenth of all lookups.
+    /// Only for a pass that has far to go, and spends its time on headers and not on values.
     fn begin_marking(&mut self, from: Slot, snapshot: &Snapshot) {
         let totals = &snapshot.state.mark.totals;
         let end = totals.rewrite_below.min(snapshot.applied());
         if matches!(self.marks, Marks::None)
-            && let Some(pass) = totals.pass().filter(|it| it.kind == Pass::Headers)
+            && let Some(pass) = totals.pass()
+            && (pass.kind == Pass::Headers || totals.value_bytes < totals.live_bytes)
             && from + pass.slots_total / 8 < end
             && totals.live_bytes >= snapshot.shared.options.unsaved_header_bytes
             && snapshot.has_room_to_linger()

@@ -136,39 +136,42 @@ impl TableReader {
         self.fences.ends_from(from)
     }
 
-    /// All from that key on, in large reads that pass the cache by.
-    pub fn reads_from<'a>(
+    /// All from that key on, in large reads that pass the cache by. Each block is decoded only when
+    /// it is asked for, so that its items are still in the processor's cache when they are used.
+    pub fn items_by_block<'a>(
         &'a self,
         from: &'a [u8],
     ) -> impl Iterator<Item = Result<Vec<InternalValue>>> {
-        let mut handles = std::iter::once(self.blocks_from(from, Wait::ForDisk)).flatten_ok();
-        let read = move |handles: &[BlockHandle]| {
-            let (start, last) = (*handles[0].offset(), handles[handles.len() - 1]);
-            let bytes = read_span(
-                &self.tree,
-                &self.file,
-                (start, (*last.offset() - start) as u32 + last.size()),
-            )?;
-            let mut items = Vec::new();
-            for &handle in handles {
-                let own = &bytes[(*handle.offset() - start) as usize..][..handle.size() as usize];
-                let block = DataBlock::new(self.decoder.decode(handle, own)?);
-                items.extend(block.iter().map(|item| item.materialize(block.as_slice())));
+        let handles = std::iter::once(self.blocks_from(from, Wait::ForDisk)).flatten_ok();
+        let reads = handles.batching(|handles| {
+            let some: Result<Vec<_>> = handles.take(READ_AHEAD_BLOCKS).collect();
+            some.and_then(|some| self.read_blocks(some)).transpose()
+        });
+        reads.flatten_ok().map(move |block| {
+            let block = DataBlock::new(block??);
+            let mut items = Vec::with_capacity(block.len());
+            items.extend(block.iter().map(|item| item.materialize(block.as_slice())));
+            if items.first().is_some_and(|it| *it.key.user_key < *from) {
+                items.retain(|it| *it.key.user_key >= *from);
             }
-            items.drain(..items.partition_point(|it: &InternalValue| *it.key.user_key < *from));
             Ok(items)
-        };
-        let next = move || {
-            let some: Vec<_> = match handles.by_ref().take(READ_AHEAD_BLOCKS).collect() {
-                Ok(some) => some,
-                Err(error) => return Some(Err(error)),
-            };
-            // Nothing else is read ahead.
-            let (end, bytes) = (*some.last()?.offset(), NonZeroU64::new(1 << 20));
-            _ = rustix::fs::fadvise(&self.file, end, bytes, Advice::WillNeed);
-            Some(read(&some))
-        };
-        std::iter::from_fn(next)
+        })
+    }
+
+    /// They are neighbours. None if there are none.
+    fn read_blocks(
+        &self,
+        handles: Vec<BlockHandle>,
+    ) -> Result<Option<impl Iterator<Item = Result<Block>>>> {
+        let Some((first, last)) = handles.first().zip(handles.last()) else { return Ok(None) };
+        let (start, end) = (*first.offset(), *last.offset());
+        // Nothing else is read ahead.
+        _ = rustix::fs::fadvise(&self.file, end, NonZeroU64::new(1 << 20), Advice::WillNeed);
+        let bytes = read_span(&self.tree, &self.file, (start, (end - start) as u32 + last.size()))?;
+        Ok(Some(handles.into_iter().map(move |handle| {
+            let own = &bytes[(*handle.offset() - start) as usize..][..handle.size() as usize];
+            self.decoder.decode(handle, own)
+        })))
     }
 
     pub fn may_have(&self, hash: u64) -> Result<bool> {

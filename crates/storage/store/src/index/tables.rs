@@ -191,7 +191,8 @@ pub fn items<'a>(
     (from, to): KeyRange<'a>,
 ) -> impl Iterator<Item = Result<InternalValue>> {
     let layer = move |run: &'a Run| {
-        let mut reads = tables_from(run, from).iter().flat_map(move |table| table.reads_from(from));
+        let mut reads =
+            tables_from(run, from).iter().flat_map(move |table| table.items_by_block(from));
         let mut read = Vec::new().into_iter();
         std::iter::from_fn(move || {
             loop {

@@ -45,3 +45,4 @@
 - [repair-in-windows](../repair-in-windows.md): refills, rebuilds and `recover` with many pages in flight, and a count that pins no snapshot.
 - [before-the-turns](../before-the-turns.md): a write's cost by thread before the redesign, and an unfinished step to protocol 14.
 - [clients-turns](../clients-turns.md): what a call costs on the clients' threads, longer turns for short calls, and pings of quiet or overloaded connections.
+- [before-the-turns](../before-the-turns.md): a write's cost by thread before the redesign.

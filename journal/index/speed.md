@@ -43,6 +43,6 @@
 - [benchmark-checking](../benchmark-checking.md): checking every answer without keeping a history.
 - [serve-first](../serve-first.md): keepers that serve while they lack values, and a saved list of the live ones.
 - [repair-in-windows](../repair-in-windows.md): refills, rebuilds and `recover` with many pages in flight, and a count that pins no snapshot.
-- [before-the-turns](../before-the-turns.md): a write's cost by thread before the redesign, and an unfinished step to protocol 14.
 - [clients-turns](../clients-turns.md): what a call costs on the clients' threads, longer turns for short calls, and pings of quiet or overloaded connections.
 - [before-the-turns](../before-the-turns.md): a write's cost by thread before the redesign.
+- [the-ordered-thread](../the-ordered-thread.md): what a value plane could save, builds and allocator settings beside it, and an acceptor whose cleaning takes half its disk.

@@ -11,8 +11,11 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 /// stop its thread for 60 ms. So threads share few arenas, and freed memory is kept for minutes.
 /// See `journal/pages.md`. By default jemalloc does not split a free extent that is 64 times what it
 /// needs, and takes fresh memory instead, so a keeper would grow for all those minutes (CL12).
-const SETTINGS: &CStr =
-    c"narenas:4,thp:never,dirty_decay_ms:300000,oversize_threshold:0,lg_extent_max_active_fit:63";
+///
+/// Its own slabs hold one or two records each, and it sweeps a thread's cache after every eight.
+/// See `journal/the-ordered-thread.md`.
+const SETTINGS: &CStr = c"narenas:4,thp:never,dirty_decay_ms:300000,oversize_threshold:0,\
+    lg_extent_max_active_fit:63,slab_sizes:4096-14336:32,tcache_gc_incr_bytes:4194304";
 
 // SAFETY: jemalloc defines this symbol weakly, as a `const char *`, for programs to override.
 #[allow(unsafe_code)]

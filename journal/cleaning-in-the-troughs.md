@@ -23,6 +23,7 @@ The compactor has three needs, on keepers and acceptors alike. They replace the 
 
 - **Spare.** In a trough it takes files that cost at most four bytes copied for each freed, until an eighth of the allowed garbage is left.
   That price is the bound on extra copying. A light load that lasts pays it for ever: between one and four bytes for each written, where it paid 0.5.
+  The price [now falls as the load rises](the-cost-of-cleaning.md#light-load).
 - **Due.** It frees 1.5 bytes for each that writers add. It used to run at full speed and then rest, on all ten nodes at once.
 - **Urgent.** Halfway to where writers must wait, it runs at full speed. Their room is then handed out as the compaction goes on.
   Before, they took it at once and waited for the compaction's end.

@@ -21,6 +21,8 @@
 - [cleaning](../cleaning.md): when to rewrite the log, and how fast.
 - [cleaning-in-the-troughs](../cleaning-in-the-troughs.md): one rule for when and how fast to compact, and what one shared disk then carries.
 - [cleaning-from-the-cache](../cleaning-from-the-cache.md): fewer reads and discards under a lasting load.
+- [the-cost-of-cleaning](../the-cost-of-cleaning.md): cheap releases, shallow troughs, and why copying stays dear.
+- [scans-instead-of-lookups](../scans-instead-of-lookups.md): a pass over headers, and the check after a start, without random reads.
 - [whole-files](../whole-files.md): what makes the tail on a shared disk, and files that are never cut.
 - [a-quicker-rebuild](../a-quicker-rebuild.md): writing a refill on four threads, and a census whose rounds do not grow.
 - [oldest-or-emptiest](../oldest-or-emptiest.md): which part of the log to clean first.

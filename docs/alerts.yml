@@ -76,6 +76,14 @@ groups:
         annotations:
           summary: "{{ $labels.acceptor }} has rot that is not being repaired. Check its disk."
 
+      # The second is the leader's view. An acceptor that has no cold storage and says so is lying.
+      - alert: BlindlogColdStorageFailing
+        expr: blindlog_cold_storage_failing == 1 or blindlog_acceptor_cold_storage_away == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: An acceptor cannot use its cold storage, so its disk is filling. `blindlog status` says why.
+
       - alert: BlindlogSlowWrites
         expr: |
           histogram_quantile(0.99,

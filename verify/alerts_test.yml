@@ -88,6 +88,13 @@ tests:
       - {series: 'blindlog_acceptor_damaged_slots{acceptor="3"}', values: 4x120}
     promql_expr_test:
       - {expr: *firing, eval_time: 11m, exp_samples: [{labels: '{alertname="BlindlogDamagedShares"}', value: 1}]}
+  - name: cold storage
+    interval: 1m
+    input_series:
+      - *serving
+      - {series: 'blindlog_cold_storage_failing{shard="0",instance="3"}', values: 1x120}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 6m, exp_samples: [{labels: '{alertname="BlindlogColdStorageFailing"}', value: 1}]}
   - name: slow writes
     interval: 1m
     input_series:

@@ -226,7 +226,8 @@ impl Cluster {
         let quota_bytes = node.quota_bytes.or(self.tuning.quota_bytes);
         let reserve_bytes =
             self.tuning.reserve_bytes.max(self.tuning.reserve_bytes_min(self.shards.len()));
-        let tuning = Tuning { quota_bytes, reserve_bytes, ..self.tuning.clone() };
+        let hot_bytes = node.hot_bytes.or(self.tuning.hot_bytes);
+        let tuning = Tuning { quota_bytes, reserve_bytes, hot_bytes, ..self.tuning.clone() };
         tuning.divided_among(self.tenants_of(node))
     }
 

@@ -9,7 +9,7 @@ use paxos::{AcceptorId, ClusterId, KeyCheck, Member, Sharing, Slot};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
-use crate::{Client, FoundersSignature, KeyId, Revocation, Shard, Spelling, Tuning, units};
+use crate::{Client, FoundersSignature, KeyId, Place, Revocation, Shard, Spelling, Tuning, units};
 
 /// Raised whenever a file could be misread by an earlier release. A new key needs no such thing,
 /// since one that is unknown is refused. A new rule does, so that stored files go on opening.
@@ -52,6 +52,9 @@ pub struct Layout {
     pub inherited_slots: Vec<Slot>,
     #[serde(default)]
     pub shared_names: Vec<units::HostName>,
+    /// `dev` writes it. Nodes at one host may then name one bucket, as if each had its own.
+    #[serde(default)]
+    pub pretend_buckets: bool,
     pub quorums: QuorumSizes,
     #[serde(rename = "zone")]
     pub zones: Vec<Zone>,
@@ -132,6 +135,17 @@ pub struct Node {
     /// Takes the place of the one in `[tuning]`.
     #[serde(default, deserialize_with = "units::some_size")]
     pub(crate) quota_bytes: Option<u64>,
+    // Gains room: the disk keeps `hot_bytes` of values, and about 1% of the rest. Off because it
+    // needs a bucket, and each value is then also sent there and read back. Set it once an acceptor
+    // would outgrow its disk. See journal/cold-storage.md.
+    /// Where it moves its older values.
+    #[serde(default, deserialize_with = "units::some_place")]
+    pub cold_storage: Option<Place>,
+    /// Who runs that place. A bucket must say.
+    pub(crate) cold_storage_company: Option<String>,
+    /// Takes the place of the one in `[tuning]`.
+    #[serde(default, deserialize_with = "units::some_size")]
+    pub(crate) hot_bytes: Option<u64>,
     machine: Option<String>,
 }
 
@@ -188,6 +202,9 @@ impl Node {
             generation: member.generation,
             former_generation: None,
             quota_bytes: None,
+            cold_storage: None,
+            cold_storage_company: None,
+            hot_bytes: None,
             machine: None,
         }
     }

@@ -74,7 +74,9 @@ impl Tables {
             TxnLimits => at(&self.tuning, &["txn_operations_max", "txn_bytes_max"]),
             SpreadAndDepth => self.spread.iter().map(|it| it.span().start).collect(),
             MissingKey { node, .. } => named(node, &[]),
-            StrayKey { node, key, .. } => named(node, std::slice::from_ref(key)),
+            StrayKey { node, key, .. } | ColdStorage { node, key, .. } => {
+                named(node, std::slice::from_ref(key))
+            }
             NoSuchShare { user, .. } => named(user, &["share"]),
             MixedTrust { provider } => at(run_by(provider), &["trusted"]),
             ProviderCanRead { provider, .. } => {
@@ -96,6 +98,10 @@ impl Tables {
             Unmeant { owner, key, .. } => at(all().filter(|it| has(it, "name", owner)), &[key]),
             Pattern { client, key, .. } | Widened { client, key } => {
                 named(client, std::slice::from_ref(key))
+            }
+            NeedsUpgrade(key) => {
+                let tables = self.node.iter().chain(&self.tuning);
+                at(tables.filter(|it| it.get_ref().contains_key(*key)), &[key])
             }
             NoProvider(zone) => named(zone, &["provider"]),
             NoAdministrator => at(self.client.first(), &[]),

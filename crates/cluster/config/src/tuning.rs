@@ -11,6 +11,9 @@ const MIB: usize = 1 << 20;
 /// What history may take by default, however few the records.
 pub const HISTORY_BYTES_MIN: u64 = 4 << 30;
 
+/// Four minutes of an acceptor's fragments at the peak of 100,000 writes a second.
+const HOT_BYTES: u64 = 64 << 30;
+
 /// How large a transaction may be.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct TxnLimits {
@@ -127,6 +130,9 @@ pub struct Tuning {
     /// The same happens once a node's logs together take more than this. A `[[node]]` may set its own.
     #[serde(deserialize_with = "units::some_size")]
     pub quota_bytes: Option<u64>,
+    /// The most that values take on the disk of a node with cold storage. A `[[node]]` may set its own.
+    #[serde(deserialize_with = "units::some_size")]
+    pub hot_bytes: Option<u64>,
 }
 
 /// How fast a pass over some data goes: so that it ends in time, and at least so many bytes a second.
@@ -180,6 +186,7 @@ impl Default for Tuning {
             scrub_interval: Duration::from_secs(30),
             reserve_bytes: 1024 * MIB as u64,
             quota_bytes: None,
+            hot_bytes: None,
         }
     }
 }
@@ -187,6 +194,10 @@ impl Default for Tuning {
 impl Tuning {
     pub fn txn_limits(&self) -> TxnLimits {
         TxnLimits { operations: self.txn_operations_max, bytes: self.txn_bytes_max }
+    }
+
+    pub fn hot_bytes(&self) -> u64 {
+        self.hot_bytes.unwrap_or(HOT_BYTES)
     }
 
     pub fn redeal_pace(&self) -> Pace {
@@ -223,6 +234,7 @@ impl Tuning {
             window_bytes: buffer(self.window_bytes),
             queue_bytes: buffer(self.queue_bytes),
             scrubbed_shards: shards as u64,
+            hot_bytes: Some(self.hot_bytes() / shards as u64),
             ..self
         }
     }

@@ -7,7 +7,7 @@ use paxos::{ClusterId, KeyCheck, Slot};
 use serde::de::value::StringDeserializer;
 use serde::de::{Deserialize, Deserializer, Error};
 
-use crate::PublicKey;
+use crate::{Place, PublicKey};
 
 /// More means "no limit", and would overflow in sums. It is not refused, since a log may have committed it.
 const BYTES_MAX: u64 = 1 << 56;
@@ -48,6 +48,28 @@ pub fn batch_size<'de, D: Deserializer<'de>>(input: D) -> Result<usize, D::Error
 
 pub fn some_size<'de, D: Deserializer<'de>>(input: D) -> Result<Option<u64>, D::Error> {
     size(input).map(Some)
+}
+
+/// A bucket, or a folder by its whole path.
+pub fn some_place<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Place>, D::Error> {
+    let is_plain = |part: &str| {
+        !matches!(part, "" | "." | "..")
+            && part.chars().all(|it| it.is_ascii_alphanumeric() || "._-".contains(it))
+    };
+    match text(input)?.parse().map_err(Error::custom)? {
+        Place::Folder(folder) if !folder.is_absolute() => {
+            Err(Error::custom("give a folder's whole path, or s3://BUCKET/PREFIX"))
+        }
+        Place::S3 { bucket, prefix }
+            if !is_plain(&bucket) || !prefix.is_empty() && !prefix.split('/').all(is_plain) =>
+        {
+            Err(Error::custom(
+                "write s3://BUCKET/PREFIX in letters, digits, '.', '_' and '-'. Credentials and \
+                 the endpoint go in the node's environment",
+            ))
+        }
+        place => Ok(Some(place)),
+    }
 }
 
 /// A whole number above zero.

@@ -273,3 +273,60 @@ fn a_plan_follows_the_layout() {
     let unmeasured = plan(&[("[\"site-b\", \"provider-c\"]", "[\"provider-b\", \"provider-c\"]")]);
     assert_says(&unmeasured, &["Led from site-a: reads 20ms", "Led from site-b: unknown"]);
 }
+
+/// The edit that gives the node of this name these lines.
+fn cold(name: &str, lines: &str) -> (String, String) {
+    (format!("name = \"{name}\""), format!("name = \"{name}\"\n{lines}"))
+}
+
+fn bucket(name: &str, place: &str, company: &str) -> (String, String) {
+    cold(name, &format!("cold_storage = '{place}'\ncold_storage_company = '{company}'"))
+}
+
+fn edits(all: &[(String, String)]) -> Vec<(&str, &str)> {
+    all.iter().map(|(old, new)| (&**old, &**new)).collect()
+}
+
+#[test]
+fn a_bucket_must_be_its_nodes_companys_alone() {
+    let own = [
+        bucket("acceptor-1", "s3://ours/1", "site-b"),
+        bucket("acceptor-2", "s3://ours/2", "site-b"),
+        bucket("acceptor-3", "s3://a", "Provider A, Inc."),
+        bucket("acceptor-4", "s3://a", "provider-a"),
+        cold("acceptor-5", "cold_storage = '/mnt/cold'\nhot_bytes = '2GiB'"),
+    ];
+    assert_says(
+        &plan(&edits(&own)),
+        &["acceptor-3 keeps 64.0 GiB", "2.0 GiB of values on its disk, and the rest in /mnt/cold"],
+    );
+
+    let refused = |all: &[(String, String)], phrase| assert_refused(&edits(all), &["line", phrase]);
+    refused(&[bucket("acceptor-3", "s3://a", "provider-b")], "would hold a further share");
+    refused(&[bucket("acceptor-3", "s3://a", "site-a")], "would hold a further share");
+    refused(&[bucket("acceptor-1", "s3://a", "provider-a")], "would hold a further share");
+    refused(&[cold("acceptor-3", "cold_storage = 's3://a'")], "does not say which company");
+    let shared = [own[2].clone(), bucket("acceptor-5", "s3://A/5", "provider-b")];
+    refused(&shared, "the same cold storage as acceptor-3");
+    let nested = [own[4].clone(), cold("acceptor-7", "cold_storage = '/mnt/cold/7'")];
+    refused(&nested, "the same cold storage as acceptor-5");
+
+    let pretence = [("[quorums]".to_owned(), "pretend_buckets = true\n[quorums]".to_owned())];
+    parse(&edited(&edits(&[&shared[..], &pretence].concat())));
+    let apart = [("127.0.0.1:4017".to_owned(), "127.0.0.2:4017".to_owned())];
+    refused(&[&shared[..], &pretence, &apart].concat(), "the same cold storage as acceptor-3");
+}
+
+#[test]
+fn cold_storage_that_cannot_be_meant_is_refused() {
+    let refused = |all: &[(String, String)], phrase| assert_refused(&edits(all), &["line", phrase]);
+    refused(&[bucket("keeper-a1", "s3://a", "site-a")], "only acceptors can");
+    refused(&[bucket("acceptor-3", "s3://id:secret@a", "provider-a")], "in the node's environment");
+    refused(&[bucket("acceptor-3", "gs://a", "provider-a")], "s3://BUCKET/PREFIX");
+    refused(&[cold("acceptor-3", "cold_storage = 'cold'")], "whole path");
+    refused(&[cold("acceptor-3", "cold_storage = '/c'\nhot_bytes = '64KiB'")], "at least");
+    refused(&[cold("acceptor-3", "cold_storage_company = 'provider-a'")], "has no `cold_storage`");
+    let earlier = ("protocol = 14".to_owned(), "protocol = 13".to_owned());
+    refused(&[earlier.clone(), cold("acceptor-3", "cold_storage = '/c'")], "blindlog upgrade");
+    refused(&[earlier, cold("acceptor-3", "hot_bytes = '1GiB'")], "blindlog upgrade");
+}

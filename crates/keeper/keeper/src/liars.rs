@@ -22,18 +22,18 @@ pub(crate) struct Liars {
 impl Liars {
     /// Logs only the first offence of each: it could otherwise fill the keeper's disk.
     pub fn accuse(&mut self, acceptor: AcceptorId, offence: Offence) {
-        if self.caught.get(&acceptor).is_none_or(|&known| known == Offence::IgnoredChallenges)
+        if self.caught.get(&acceptor).is_none_or(|known| !known.is_lasting())
             && self.caught.insert(acceptor, offence) != Some(offence)
+            && offence.is_blamed()
         {
             let advice = "it is no spare, and should be replaced";
             tracing::error!(%acceptor, advice, "an acceptor {offence}");
         }
     }
 
-    /// Withdraws [`Offence::IgnoredChallenges`], and no other.
+    /// Withdraws what is not [lasting](Offence::is_lasting).
     pub fn excuse(&mut self, acceptor: AcceptorId) {
-        self.caught
-            .retain(|&id, &mut offence| (id, offence) != (acceptor, Offence::IgnoredChallenges));
+        self.caught.retain(|&id, offence| id != acceptor || offence.is_lasting());
     }
 
     /// An accusation stays with the machine, and not with its position.
@@ -47,7 +47,7 @@ impl Liars {
     /// What to tell the other keepers. Ignored challenges are left out, since this keeper may not
     /// live to withdraw them.
     pub fn proven(&self) -> AcceptorSet {
-        let lasting = self.caught.iter().filter(|&(_, &it)| it != Offence::IgnoredChallenges);
+        let lasting = self.caught.iter().filter(|(_, it)| it.is_lasting());
         lasting.map(|(&id, _)| id).collect()
     }
 

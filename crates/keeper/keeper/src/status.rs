@@ -159,6 +159,20 @@ pub enum Offence {
     MissingShares,
     /// Unlike the others this may be a hung disk, and is withdrawn when the answer comes.
     IgnoredChallenges,
+    /// Its own word, and no lie. But it cannot be checked, so it is no spare until the answer comes.
+    ColdStorageAway,
+}
+
+impl Offence {
+    /// Whether no answer can withdraw it.
+    pub fn is_lasting(self) -> bool {
+        !matches!(self, Self::IgnoredChallenges | Self::ColdStorageAway)
+    }
+
+    /// Whether the operator should be told to replace the acceptor.
+    pub fn is_blamed(self) -> bool {
+        self != Self::ColdStorageAway
+    }
 }
 
 /// How far a node is behind the commit point.
@@ -184,6 +198,7 @@ impl fmt::Display for Offence {
             Self::ForgedShare => "returned a forged share",
             Self::MissingShares => "lacks shares that it acknowledged",
             Self::IgnoredChallenges => "does not return a share that it acknowledged",
+            Self::ColdStorageAway => "says that its cold storage is away",
         })
     }
 }

@@ -224,6 +224,17 @@ pub struct Fragments {
     pub fragments: Vec<Fragment>,
 }
 
+impl Fragments {
+    /// Says that it could not look from `first` on, because its cold storage is away.
+    pub fn away(first: Address) -> Self {
+        Self { range: first..first, fragments: Vec::new() }
+    }
+
+    pub fn is_away(&self) -> bool {
+        self.range.start == self.range.end
+    }
+}
+
 impl Request {
     /// A probe that only asks for a later opening than `known`, and whether there is a leader.
     pub fn probe(known: Rank) -> Self {

@@ -61,6 +61,10 @@ pub fn holds_fragments_of(seat: Seat, name: &str, start: &[u8]) -> bool {
 /// Whether an acceptor gives files such names.
 pub fn is_own_file(path: &Path) -> bool {
     hard_state_file::NAMES.iter().any(|name| path.ends_with(name))
+        || [buckets::BINDING_EXTENSION, values::cold::EXTENSION]
+            .iter()
+            .any(|it| path.to_string_lossy().ends_with(it))
+        || path.ends_with(values::cold::PROBE)
         || path.ends_with(net::DIRECTORY_FILE)
         || path.ends_with(segments::BALLAST_FILE)
         || path

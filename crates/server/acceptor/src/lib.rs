@@ -8,6 +8,7 @@
 //! beyond that: a share is handed out only if it is intact, ours, and the one that the hard state
 //! names. Any other is reported as damaged, for the leader to deal again.
 
+mod cold;
 mod collector;
 mod contents;
 mod damage_notes;
@@ -57,6 +58,11 @@ impl Error {
     /// Nothing is harmed then, and the folder can be opened again.
     pub fn is_disk_full(&self) -> bool {
         matches!(self, Self::Disk(segments::Error::Full))
+    }
+
+    /// A read failed only because it needed cold storage, and that is away.
+    pub fn is_bucket_away(&self) -> bool {
+        matches!(self, Self::Disk(it) if values::cold::is_away(it))
     }
 }
 

@@ -1,5 +1,5 @@
 //! The acceptor as a process. Each shard's rules run on the network's threads, under one lock, and never
-//! wait for the disk; that is left to four threads, so that none holds up another:
+//! wait for the disk; that is left to five threads, so that none holds up another:
 //!
 //! ```text
 //! request -> rules -+-> reply                          Probe, Confirm, refusals
@@ -7,6 +7,7 @@
 //!                               +-> fetcher -> reply   Fetch, after the writes before it
 //!                               +-> collector          Release
 //!                       scrubber
+//!                       mover                          to and from cold storage
 //! ```
 //!
 //! In front of the rules, a [`Joiner`] completes each Accept with the fragments that it names.
@@ -39,17 +40,15 @@ use serde_json::json;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tracing::Instrument;
 
+use crate::cold::{self, Cold};
 use crate::share_reader::Space;
 use crate::spreaders::Spreaders;
 use crate::status::{State, Status};
-use crate::workers::{self, BusySince, Job};
+use crate::workers::{self, BusySince, FETCHES_MAX, Job};
 use crate::{Options, ShareReader, Storage};
 
 /// A leader keeps at most 32 MiB in flight, but each new session may add as much again.
 const QUEUE_BYTES_MAX: u64 = 128 << 20;
-
-/// A leader asks for one range at a time.
-const FETCHES_MAX: usize = 16;
 
 /// How long a shard stays closed after the disk was full.
 const SPACE_INTERVAL: Duration = Duration::from_secs(1);
@@ -60,7 +59,7 @@ struct Server {
     joiner: Mutex<Joiner<net::Sender<Reply>>>,
     /// Locked after the joiner.
     spreaders: Mutex<Spreaders>,
-    rules: Mutex<Acceptor>,
+    rules: Arc<Mutex<Acceptor>>,
     started: Instant,
     share_reader: ShareReader,
     disk: Arc<RealDisk>,
@@ -69,8 +68,9 @@ struct Server {
     busy_since: BusySince,
     /// The last that each keeper prepared, by its name.
     ballots: Mutex<BTreeMap<Arc<str>, Ballot>>,
-    /// The scrubber and the collector end when these are dropped.
-    _running: [mpsc::Sender<()>; 2],
+    cold_status: cold::SharedStatus,
+    /// The scrubber, the collector and the mover end when these are dropped.
+    _running: [mpsc::Sender<()>; 3],
 }
 
 type Servers = Arc<Mutex<BTreeMap<ShardId, Arc<Server>>>>;
@@ -266,7 +266,8 @@ impl Host {
         };
         let options = Options {
             segment_bytes: own_part(tuning.header_segment_bytes()),
-            value_file_bytes: own_part(tuning.segment_bytes),
+            value_file_bytes: own_part(tuning.segment_bytes)
+                .min(cold::file_bytes_max(&self.identity)),
             reserve_bytes: tuning.reserve_bytes,
             quota_bytes: tuning.quota_bytes,
         };
@@ -280,6 +281,12 @@ impl Host {
                 .with_context(|| format!("cannot start from {}", folder.display()))?;
         storage.share_disk(self.account.clone())?;
         let share_reader = storage.share_reader().clone();
+        let (identity, reader, folder_disk) =
+            (self.identity.clone(), share_reader.clone(), disk.clone());
+        let cold =
+            tokio::task::spawn_blocking(move || Cold::open(identity, shard, reader, folder_disk))
+                .await?
+                .with_context(|| format!("cannot start from {}", folder.display()))?;
         let slots = share_reader.span().end - share_reader.span().start;
         tracing::info!("{} starts unproven, holding {slots} slots", node.name);
 
@@ -306,10 +313,18 @@ impl Host {
         spawn("scrubber", Box::new(move || workers::scrub(to_scrub, scrubbed, &tuning, stopped)))?;
 
         let incarnation = Incarnation(rand::random());
-        let rules =
-            Mutex::new(Acceptor::new(seat, incarnation, hard_state, watermarks, Duration::ZERO));
+        let rules = Arc::new(Mutex::new(Acceptor::new(
+            seat,
+            incarnation,
+            hard_state,
+            watermarks,
+            Duration::ZERO,
+        )));
+        let ((moving, ended), cold_status, seen) =
+            (mpsc::channel(), cold.status.clone(), rules.clone());
+        spawn("mover", Box::new(move || cold.run(&seen, ended)))?;
         let (member, started, queued_bytes) = (node.member().id, Instant::now(), Arc::default());
-        let (ballots, _running) = (Mutex::default(), [scrubbing, collecting]);
+        let (ballots, _running) = (Mutex::default(), [scrubbing, collecting, moving]);
         Ok(Server {
             member,
             joiner: Mutex::new(Joiner::new(seat.number, timing)),
@@ -322,6 +337,7 @@ impl Host {
             queued_bytes,
             busy_since,
             ballots,
+            cold_status,
             _running,
         })
     }
@@ -412,7 +428,10 @@ impl Server {
         let retired = *opening != Opening::default() && !self.is_listed_in(opening);
         let used_bytes = self.share_reader.bytes_on_disk();
         // Commands take zero to mean that no share is left, and files wait to be recycled.
-        let lingering_bytes = if retired { self.disk.limit_retired(u64::MAX) } else { 0 };
+        let cold_storage = self.cold_status.lock().clone();
+        let cold_bytes = cold_storage.as_ref().map_or(0, |it| it.cold_bytes);
+        let lingering_bytes =
+            if retired { self.disk.limit_retired(u64::MAX) + cold_bytes } else { 0 };
         Status {
             retired,
             state: if rules.is_proven() && rules.hard_state().gap.is_empty() {
@@ -428,6 +447,7 @@ impl Server {
             disk_bytes: used_bytes + lingering_bytes,
             low_on_space: self.share_reader.health().low_on_space,
             awaits_room: self.share_reader.health().full,
+            cold_storage,
         }
     }
 }

@@ -60,6 +60,8 @@ struct State {
     doubts_device: bool,
     space: Space,
     is_learner: bool,
+    /// The latest commit point that has come with a share or a hard state.
+    committed: Slot,
     /// What has been let into the last room since there was other room.
     last_taken_bytes: u64,
     /// The same for the slots that no read waits for.
@@ -136,6 +138,7 @@ impl ShareReader {
             doubts_device: false,
             space: Space::default(),
             is_learner: false,
+            committed: Slot(0),
             last_taken_bytes: 0,
             newest_taken_bytes: 0,
         };
@@ -164,7 +167,11 @@ impl ShareReader {
                 )
             }
             Read::Fragments { addresses, end } => {
-                let mut fetched = self.fetch_fragments(&Vec::from_iter(addresses.iter()))?;
+                let addresses = Vec::from_iter(addresses.iter());
+                let mut fetched = match self.fetch_fragments(&addresses) {
+                    Err(error) if error.is_bucket_away() => Fragments::away(addresses[0]),
+                    fetched => fetched?,
+                };
                 fetched.fragments.retain(|fragment| fragment.address.slot < end);
                 Reply::Fragments(session, fetched)
             }
@@ -254,7 +261,25 @@ impl ShareReader {
     }
 
     pub fn bytes_on_disk(&self) -> u64 {
+        self.log.bytes_on_disk() + self.fragments.local_bytes()
+    }
+
+    /// On the disk and in cold storage.
+    pub(crate) fn stored_bytes(&self) -> u64 {
         self.log.bytes_on_disk() + self.fragments.bytes_on_disk()
+    }
+
+    /// What may be added without making the disk low.
+    pub(crate) fn spare_bytes(&self) -> u64 {
+        self.state.lock().space.learner_room_bytes
+    }
+
+    pub(crate) fn committed(&self) -> Slot {
+        self.state.lock().committed
+    }
+
+    pub(crate) fn note_committed(&self, committed: Slot) {
+        self.state.lock().committed = committed;
     }
 
     /// Takes the shares out of a request if they would not fit after `queued_bytes` more. To be
@@ -344,8 +369,15 @@ impl ShareReader {
         for slot in (slots.start.0..slots.end.0).map(Slot) {
             let entry = self.log.read(slot.0).ok().and_then(|it| Entry::decode(slot.0, it));
             if let Some(expected) = entry.map(|entry| entry.fragments).filter(|&count| count > 0) {
-                let found =
-                    self.fragments.read(Address::all_of(slot..slot + 1), |_| true, usize::MAX)?;
+                let found = match self.fragments.read(
+                    Address::all_of(slot..slot + 1),
+                    |_| true,
+                    usize::MAX,
+                ) {
+                    // Only committed slots are moved there, and the bucket is checked next.
+                    Err(error) if values::cold::is_away(&error) => continue,
+                    found => found?,
+                };
                 self.note_incomplete(
                     (found.values.len() < expected as usize).then_some(slot..slot + 1),
                 );

@@ -21,6 +21,8 @@ pub struct Status {
     /// Whether it turns shares away, or soon will, for lack of space.
     #[serde(default)]
     pub awaits_room: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cold_storage: Option<buckets::Status>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

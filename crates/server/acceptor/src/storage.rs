@@ -94,6 +94,7 @@ impl Storage {
         log.damage_at_open().into_iter().for_each(|entries| share_reader.note_damaged(entries));
         share_reader
             .count_fragments(span.start.max(watermarks.unverified().committed)..span.end)?;
+        share_reader.note_committed(watermarks.unverified().committed);
         let storage = Self {
             disk,
             options,
@@ -207,6 +208,7 @@ impl Storage {
             Write::HardState(hard_state) => {
                 self.sync()?;
                 self.hard_state_file.save(&hard_state)?;
+                self.share_reader.note_committed(hard_state.watermarks.unverified().committed);
                 let earlier = std::mem::replace(&mut self.gap, hard_state.gap.clone());
                 if hard_state.gap_exceeds(&earlier) {
                     self.truncate_fragments(self.gap.start)?;
@@ -220,6 +222,7 @@ impl Storage {
                 }
             }
             Write::Append { shares, watermarks } => {
+                self.share_reader.note_committed(watermarks.unverified().committed);
                 // They were let in, but the room may be the ballast's, or may have gone since.
                 self.unsynced_bytes += stored_bytes(&shares);
                 let needed_bytes = self.unsynced_bytes + self.padding_bytes();

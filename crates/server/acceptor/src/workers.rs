@@ -1,8 +1,8 @@
-//! The server's four threads that wait for the disk. Each ends when its channel closes.
+//! The server's threads that wait for the disk. Each ends when its channel closes.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, TryRecvError};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, TryRecvError, sync_channel};
 use std::time::{Duration, Instant};
 
 use config::Tuning;
@@ -13,6 +13,9 @@ use segments::{Bookmark, Disk, ScrubPace, Unscrubbed};
 use crate::damage_notes::DamageNotes;
 use crate::share_reader::{fragment_bytes, stored_bytes};
 use crate::{Collector, Result, ShareReader, Storage};
+
+/// A leader asks for one range at a time.
+pub const FETCHES_MAX: usize = 16;
 
 /// A backlog is acknowledged in steps of this size, which a disk writes in a few milliseconds.
 const GROUP_BYTES_MAX: u64 = 8 << 20;
@@ -126,12 +129,38 @@ pub fn write(
 }
 
 pub fn fetch(share_reader: ShareReader, fetches: Receiver<Fetch>) -> Result<()> {
-    // The leader asks again, as for any message that is lost.
-    for Fetch { session, read, replies } in fetches.into_iter().filter(|_| share_reader.can_read())
-    {
+    // An election waits for shares, and those must not wait for a slow bucket.
+    std::thread::scope(|scope| {
+        let (mut cold_fetcher, reader) = (None, &share_reader);
+        for fetch in fetches {
+            let is_cold =
+                matches!(fetch.read, Read::Fragments { .. }) && reader.fragments.cold_bytes() > 0;
+            if is_cold && cold_fetcher.is_none() {
+                let (queue, fetches) = sync_channel(FETCHES_MAX);
+                let work = move || fetches.into_iter().try_for_each(|it| answer(reader, it));
+                cold_fetcher =
+                    resources::threads::try_spawn(scope, work).ok().map(|it| (queue, it));
+            }
+            match cold_fetcher.as_ref().filter(|_| is_cold) {
+                Some((_, thread)) if thread.is_finished() => break,
+                Some((queue, _)) => drop(queue.try_send(fetch)),
+                None => answer(reader, fetch)?,
+            }
+        }
+        let thread = cold_fetcher.map(|(_, thread)| thread);
+        thread.map_or(Ok(()), |it| it.join().expect("it does not panic"))
+    })
+}
+
+/// Where it sends nothing the leader asks again, as for any message that is lost.
+fn answer(share_reader: &ShareReader, Fetch { session, read, replies }: Fetch) -> Result<()> {
+    if share_reader.can_read() {
         let damaged_before = share_reader.damaged_slots();
-        replies.send(share_reader.answer(session, read)?);
-        report_damage(&share_reader, damaged_before);
+        match share_reader.answer(session, read) {
+            Err(error) if error.is_bucket_away() => {}
+            reply => replies.send(reply?),
+        }
+        report_damage(share_reader, damaged_before);
     }
     Ok(())
 }
@@ -179,7 +208,7 @@ pub fn scrub(
         }
         // The time that a step takes counts toward the pace.
         let now = Instant::now();
-        let rate = tuning.scrub_pace().bytes_per_second(share_reader.bytes_on_disk());
+        let rate = tuning.scrub_pace().bytes_per_second(share_reader.stored_bytes());
         let interval = Duration::from_secs_f64(bytes as f64 / rate as f64);
         let rested_at = began_at + pace.count_step(now - began_at, share_reader.span().end.0);
         due_at = match address {

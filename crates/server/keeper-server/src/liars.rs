@@ -60,7 +60,7 @@ pub(crate) async fn keep_liars_named(host: &Host) -> Infallible {
 /// Ignored challenges are left out, since an answer withdraws them.
 fn lasting_offence(status: &Status, position: AcceptorId) -> Option<Offence> {
     let liar = status.liars.iter().find(|liar| liar.acceptor == position)?;
-    (liar.offence != Offence::IgnoredChallenges).then_some(liar.offence)
+    liar.offence.is_lasting().then_some(liar.offence)
 }
 
 /// Reads the file unless that has been done, or else saves what is new. Returns how many it has.

@@ -135,6 +135,11 @@ pub trait File: Send + Sync {
     /// Begins to fetch these bytes, without waiting for them. Nothing else is read ahead.
     fn announce(&self, _offset: u64, _length: usize) {}
 
+    /// False for one that lies elsewhere, of which a failed read says nothing about any part.
+    fn has_sectors(&self) -> bool {
+        true
+    }
+
     /// Drops these bytes from any cache, so that the next read sees what the device holds.
     fn uncache(&self, offset: u64, length: usize);
 

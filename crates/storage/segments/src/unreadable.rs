@@ -46,7 +46,9 @@ pub fn read_around_bad_sectors(
     place: Range<u64>,
 ) -> Result<Vec<u8>, Unreadable> {
     let read = || file.read_at(place.start, (place.end - place.start) as usize);
-    if let Ok(bytes) = read().or_else(|_| read()) {
+    if !file.has_sectors() {
+        return read();
+    } else if let Ok(bytes) = read().or_else(|_| read()) {
         return Ok(bytes);
     }
     probe(file)?;

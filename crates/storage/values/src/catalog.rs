@@ -120,6 +120,11 @@ impl Values {
         self.0.catalog.read().bytes()
     }
 
+    /// The part of those that lies only in the bucket.
+    pub fn cold_bytes(&self) -> u64 {
+        self.0.catalog.read().cold_bytes
+    }
+
     /// The part of those that the folder itself holds.
     pub fn local_bytes(&self) -> u64 {
         let catalog = self.0.catalog.read();

@@ -34,7 +34,7 @@ impl Archive {
     pub async fn open(place: Place, key_file: &Path) -> Result<Self> {
         let key = Key::read(key_file)?;
         let key = key.with_context(|| format!("there is no key file {}", key_file.display()))?;
-        let store = place.connect()?;
+        let store = crate::place::connect(&place)?;
         ensure!(!is_unused(&*store, &place).await?, "{place} holds no backup");
         Ok(Self::new(store, place, key))
     }
@@ -42,8 +42,8 @@ impl Archive {
     /// Makes a key if there is neither a key file nor a backup.
     pub async fn open_or_begin(place: Place, key_file: &Path, say: Say) -> Result<Self> {
         let (key, file) = (Key::read(key_file)?, key_file.display());
-        place.prepare(key_file)?;
-        let store = place.connect()?;
+        crate::place::prepare(&place, key_file)?;
+        let store = crate::place::connect(&place)?;
         if let Some(key) = key {
             return Ok(Self::new(store, place, key));
         }

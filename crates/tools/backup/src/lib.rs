@@ -45,10 +45,10 @@ mod writer;
 
 pub use archive::Archive;
 pub use common_moment::Moved;
+pub use config::Place;
 pub use entry::{Entry, Spans};
 pub use owners::Owners;
 pub use pack::Row;
-pub use place::Place;
 pub use plan::Plan;
 pub use prefix::Reversal;
 pub use restore::{committed, restore_all};

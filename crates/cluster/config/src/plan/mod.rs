@@ -64,6 +64,26 @@ impl<'a> Plan<'a> {
         Ok(())
     }
 
+    fn cold_storage(&self, f: &mut Formatter) -> fmt::Result {
+        let nodes = self.cluster.nodes().iter();
+        let cold = nodes.filter_map(|node| Some((node, node.cold_storage.as_ref()?))).collect_vec();
+        if cold.is_empty() {
+            return Ok(());
+        }
+        writeln!(f, "\nCold storage")?;
+        for (node, place) in cold {
+            let shards = self.cluster.tenants_of(node) as u64;
+            let hot = bytesize::ByteSize(self.cluster.tuning_of(node).hot_bytes() * shards);
+            let company = node.cold_storage_company.as_ref().map(|it| format!(", at {it}"));
+            let (name, company) = (&node.name, company.unwrap_or_default());
+            writeln!(
+                f,
+                "  {name} keeps {hot} of values on its disk, and the rest in {place}{company}."
+            )?;
+        }
+        writeln!(f, "  For these nodes, the sizes of disks below are of disk and bucket together.")
+    }
+
     fn quorums(&self, f: &mut Formatter) -> fmt::Result {
         let quorums = self.cluster.quorums();
         let (n, t) = (quorums.acceptors(), quorums.threshold());
@@ -218,6 +238,7 @@ impl<'a> Plan<'a> {
 impl fmt::Display for Plan<'_> {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
         self.layout(f)?;
+        self.cold_storage(f)?;
         self.quorums(f)?;
         self.failures(f)?;
         self.secrecy(f)?;

@@ -1,5 +1,6 @@
 //! The rules that a layout must keep.
 
+mod buckets;
 mod slips;
 mod tables;
 mod violation;
@@ -45,6 +46,7 @@ fn violations(layout: &Layout, quorums: Quorums, spelling: Spelling) -> Vec<Viol
     keys_fit_roles(layout, &mut found);
     shares_are_one_to_n(layout, &mut found);
     providers_are_blind(layout, spelling, &mut found);
+    buckets::belong_to_their_nodes(layout, &mut found);
     keepers_are_trusted_and_enough(layout, quorums, &mut found);
     machines_are_apart(layout, spelling, &mut found);
     clients_are_distinct_and_one_administers(layout, &mut found);

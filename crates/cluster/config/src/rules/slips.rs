@@ -14,8 +14,9 @@ use crate::layout::Layout;
 use crate::spelling::{Spelling, is_odd_address};
 
 /// A bare number below this has lost its unit. These are sizes of disks and of memory.
-const ROOMS: [&str; 6] = [
+const ROOMS: [&str; 7] = [
     "quota_bytes",
+    "hot_bytes",
     "history_bytes",
     "audit_bytes",
     "reserve_bytes",

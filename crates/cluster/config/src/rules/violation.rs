@@ -78,6 +78,10 @@ pub enum Violation {
     TxnLimits,
     #[error("`spread` and `partition_depth` are two ways to choose partitions; keep only one")]
     SpreadAndDepth,
+    #[error("{node} {problem}")]
+    ColdStorage { node: String, key: &'static str, problem: String },
+    #[error("`{0}` needs a later protocol than is in force; run `blindlog upgrade` first")]
+    NeedsUpgrade(&'static str),
     #[error("too many shards: {0}; use at most {SHARDS_MAX}")]
     TooManyShards(usize),
     #[error("shard {shard} {problem}")]

@@ -51,6 +51,8 @@ struct Challenge {
     suspicion: u32,
     /// Challenges sent since the last answer.
     unanswered: u32,
+    /// It has said that the value lies in cold storage that is away. It is asked again until it has it.
+    is_put_off: bool,
 }
 
 #[derive(Default)]
@@ -78,6 +80,8 @@ impl Challenger {
         for id in cx.settings.quorums.positions() {
             if self.challenges_of(id).any(|challenge| challenge.unanswered > REPEATS_MAX + 1) {
                 cx.liars.accuse(id, Offence::IgnoredChallenges);
+            } else if self.challenges_of(id).any(|challenge| challenge.is_put_off) {
+                cx.liars.accuse(id, Offence::ColdStorageAway);
             } else {
                 cx.liars.excuse(id);
             }
@@ -141,7 +145,7 @@ impl Challenger {
         }
     }
 
-    /// Returns whether they answer a challenge.
+    /// Returns whether they answer a challenge, or only say that a bucket is away.
     pub fn handle_fragments(
         &mut self,
         from: AcceptorId,
@@ -149,6 +153,16 @@ impl Challenger {
         answer: &Fragments,
         cx: &mut Context,
     ) -> bool {
+        if answer.is_away() {
+            // Both kinds may be waiting for one value.
+            for challenge in self.challenges_of(from) {
+                if matches!(&challenge.state, State::Expecting(asked, it) if (*asked, it.address) == (Some(session), answer.range.start))
+                {
+                    (challenge.unanswered, challenge.is_put_off) = (0, true);
+                }
+            }
+            return true;
+        }
         self.values
             .iter_mut()
             .any(|challenges| challenges[from.index()].judge(from, session, answer, cx))
@@ -320,6 +334,7 @@ impl Challenge {
             pause = timing.heartbeat * 2;
         }
         (self.state, self.due_at, self.unanswered) = (State::Idle, cx.now + pause, 0);
+        self.is_put_off = false;
     }
 }
 

@@ -33,8 +33,9 @@ use bytes::Bytes;
 use segments::{Error, Unreadable};
 
 pub use mover::{Fault, Mover};
-pub use object::is_stub;
+pub use object::{EXTENSION, is_stub};
 pub(crate) use object::{Object, Stub};
+pub use tier::PROBE;
 pub(crate) use tier::Tier;
 
 /// The part of an object store that belongs to one node's shard. It is trusted no more than a disk.

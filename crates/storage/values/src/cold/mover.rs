@@ -8,6 +8,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use paxos::{Address, Slot};
+use resources::threads;
 use segments::{Error, Unreadable};
 
 use super::object::EXTENSION;
@@ -180,9 +181,12 @@ impl Mover {
         }
         let results = std::thread::scope(|scope| {
             let remote = &self.remote;
-            let start = |upload| scope.spawn(move || put_and_confirm(remote, upload));
+            let start = |upload| threads::try_spawn(scope, move || put_and_confirm(remote, upload));
             let running = Vec::from_iter(uploads.iter().map(start));
-            Vec::from_iter(running.into_iter().map(|it| it.join().expect("it does not panic")))
+            Vec::from_iter(running.into_iter().map(|started| match started {
+                Ok(thread) => thread.join().expect("it does not panic"),
+                Err(refused) => refused(),
+            }))
         });
         for (upload, _) in uploads.iter().zip(&results).filter(|(_, result)| result.is_ok()) {
             self.switch_to_object(upload)?;

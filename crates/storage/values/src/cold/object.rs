@@ -9,7 +9,8 @@ use segments::{File, Unreadable};
 use super::Tier;
 use crate::name::{End, Name};
 
-pub(super) const EXTENSION: &str = ".cold";
+/// Of stubs and of objects.
+pub const EXTENSION: &str = ".cold";
 
 /// It is deleted from the bucket only after the last of these has been dropped.
 pub(crate) struct Object {
@@ -108,10 +109,14 @@ impl File for ColdFile {
         Ok(bytes.len())
     }
 
-    /// Never from the stub: that would pass for a sign that the object can be read.
+    /// Never from the stub, so that a scrub sees what the bucket holds.
     fn read_from_device(&self, offset: u64, length: usize) -> Result<Vec<u8>, Unreadable> {
         let Some(place) = self.object.place(offset, length) else { return Ok(Vec::new()) };
         Ok(self.object.tier.read(&self.object.name, place)?.into())
+    }
+
+    fn has_sectors(&self) -> bool {
+        false
     }
 
     fn uncache(&self, _: u64, _: usize) {}

@@ -12,6 +12,7 @@ use segments::Unreadable;
 
 use super::{Bucket, FolderId, away};
 
+/// The name of the object that is read to see whether a bucket works.
 pub const PROBE: &str = "probe";
 pub const PROBE_BYTES: &[u8] = b"blindlog";
 

@@ -34,6 +34,8 @@ pub struct AcceptorHost {
     pub forges: bool,
     /// It reports these as damaged, whatever it is sent.
     pub feigned_damage: Option<Range<Slot>>,
+    /// It says that all fragments lie in cold storage that is away.
+    pub is_bucket_away: bool,
     /// How often it has read what a keeper asked for.
     pub fetches: u64,
     /// All that it hears and says goes through this.
@@ -79,6 +81,7 @@ impl AcceptorHost {
             machine: Machine::new(Node::Acceptor(id), cx),
             forges: false,
             feigned_damage: None,
+            is_bucket_away: false,
             fetches: 0,
             liar: None,
             process: None,
@@ -502,6 +505,11 @@ impl AcceptorHost {
         cx: &mut Context,
     ) -> acceptor::Result<()> {
         let mut reply = process.storage.share_reader().answer(session, read)?;
+        if let Reply::Fragments(_, fetched) = &mut reply
+            && self.is_bucket_away
+        {
+            *fetched = paxos::messages::Fragments::away(fetched.range.start);
+        }
         if let Reply::Fragments(_, fetched) = &reply
             && !self.has_plot()
         {

@@ -70,7 +70,9 @@ impl Accusations {
                 || match offence {
                     Offence::ForgedShare => forges,
                     Offence::MissingShares => forges || self.damaged.contains(acceptor),
-                    Offence::IgnoredChallenges => self.hung.get(&acceptor) >= Some(&now),
+                    Offence::IgnoredChallenges | Offence::ColdStorageAway => {
+                        self.hung.get(&acceptor) >= Some(&now)
+                    }
                     Offence::ForgedSignature => false,
                 };
             assert!(is_fair, "P7: a keeper says that honest acceptor {acceptor} {offence}");

@@ -98,6 +98,20 @@ fn one_that_never_answers_is_named_however_quickly_the_log_turns_over_until_it_d
 }
 
 #[test]
+fn one_whose_bucket_is_away_is_no_liar_and_no_spare_until_it_is_back() {
+    let mut story = with_values(|_| {});
+    (0..8).for_each(|key| story.put(key));
+    story.world.cx.oracle.accusations.hangs(THIRD);
+    story.world.acceptors[2].is_bucket_away = true;
+    story.wait(30_000 * MS);
+    assert_eq!(story.offences(), [Offence::ColdStorageAway]);
+    assert_eq!(story.leaders_status().faulty, [THIRD]);
+    story.world.acceptors[2].is_bucket_away = false;
+    story.wait(4000 * MS);
+    assert_eq!(story.offences(), []);
+}
+
+#[test]
 #[should_panic = "honest acceptor 3 does not return"]
 fn the_oracle_excuses_no_accusation_after_a_hang_is_over() {
     let mut story = with_values(|_| {});

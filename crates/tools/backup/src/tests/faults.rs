@@ -126,7 +126,7 @@ async fn a_prefix_within_a_large_delete_is_gone_from_its_first_piece() {
 async fn pruning_a_folder_takes_half_written_files_too() {
     let folder = tempfile::tempdir().unwrap();
     let place = Place::Folder(folder.path().into());
-    let archive = Archive::new(place.connect().unwrap(), place, Key::new(&[1; 32]));
+    let archive = Archive::new(crate::place::connect(&place).unwrap(), place, Key::new(&[1; 32]));
     let files =
         ["packs/000000000000/a#1", "entries/00000000/000000000004#1", "packs/000000000005/a#1"];
     let files = files.map(|it| folder.path().join(it));

@@ -1,7 +1,7 @@
 //! Refuses moves that plainly do not fit their machines, before any is committed.
 //!
 //! It counts only live records, and gives a machine credit for every shard that is to leave it. A
-//! node that does not answer is taken to have room: at worst its move waits, and `status` says why.
+//! node that has cold storage, or does not answer, is taken to have room: at worst its move waits, and `status` says why.
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
@@ -54,6 +54,7 @@ impl RoomCheck {
                 )?;
             }
         }
+        let targets = targets.filter(|it| it.node.cold_storage.is_none());
         let shortages = Vec::from_iter(targets.filter_map(|it| shortage(it, wanted, &surveys)));
         ensure!(
             shortages.is_empty(),

@@ -191,6 +191,7 @@ fn node_row(overview: &Overview, node: &NodeReport, answer: &Answer) -> [String;
         (_, []) => Some(counted(places.count(), "shard")),
         (_, led) => Some(format!("{}, leads {}", counted(places.count(), "shard"), led.len())),
     };
+    let cold = node.cold_bytes.map(|bytes| format!("{} in cold storage", ByteSize(bytes)));
     [
         match answer.is_listed {
             true => node.name.clone(),
@@ -201,7 +202,7 @@ fn node_row(overview: &Overview, node: &NodeReport, answer: &Answer) -> [String;
         node.slots_behind.map(|slots| slots.to_string()).unwrap_or_default(),
         node.log_bytes.map(|bytes| ByteSize(bytes).to_string()).unwrap_or_default(),
         node.release.clone().unwrap_or_default(),
-        Vec::from_iter(duty.into_iter().chain(node.warnings.clone())).join("; "),
+        Vec::from_iter(duty.into_iter().chain(cold).chain(node.warnings.clone())).join("; "),
     ]
 }
 

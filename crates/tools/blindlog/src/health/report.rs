@@ -20,6 +20,9 @@ use crate::health::overview::Overview;
 use crate::health::survey::{Seen, State, Survey};
 use crate::output::counted;
 
+/// Enough for a request's address, and the start of a service's answer.
+const FAULT_CHARS_MAX: usize = 400;
+
 #[derive(Serialize)]
 pub struct Report {
     pub cluster: String,
@@ -47,6 +50,8 @@ pub struct NodeReport {
     pub values_missing: Option<u64>,
     /// Of its headers and values, or shares and fragments.
     pub log_bytes: Option<u64>,
+    /// Of its objects, if it has cold storage. They are no part of `log_bytes`.
+    pub cold_bytes: Option<u64>,
     /// Of a keeper's files from before the upgrade that are not encrypted yet.
     pub clear_bytes: Option<u64>,
     /// Of the shards in which it is catching up.
@@ -123,7 +128,10 @@ impl NodeReport {
             log_bytes.or(seen.acceptor.as_ref().map(|status| status.disk_bytes))
         });
         let offences = places.iter().flat_map(|(survey, seen)| survey.offences(seen.node));
-        let offences = Vec::from_iter(BTreeSet::from_iter(offences));
+        let mut offences = Vec::from_iter(BTreeSet::from_iter(offences));
+        let cold = Vec::from_iter(
+            places.iter().filter_map(|(_, it)| it.acceptor.as_ref()?.cold_storage.as_ref()),
+        );
         let mut warnings = match &answer.said {
             Ok(said) if said["unconfirmed"] == true => vec![admin::Error::Unconfirmed.to_string()],
             Ok(_) => {
@@ -132,7 +140,14 @@ impl NodeReport {
             Err(error) => vec![silence(error, &places)],
         };
         // Also if it gives us no answer: a liar must not be able to hide that way.
-        warnings.extend(offences.iter().map(|offence| format!("it {offence}")));
+        // Without cold storage, that is no excuse.
+        let has_cold_storage =
+            answer.node.cold_storage.is_some() || cold.iter().any(|it| it.is_leaving);
+        let is_blamed = |it: &keeper::Offence| it.is_blamed() || !has_cold_storage;
+        let is_news = |it: &&keeper::Offence| is_blamed(it) || !cold.iter().any(|it| it.is_away);
+        warnings.extend(offences.iter().filter(is_news).map(|offence| format!("it {offence}")));
+        offences.retain(is_blamed);
+        warnings.extend(cold_storage_trouble(&cold));
         if !answer.is_listed {
             warnings.push("it is a member until its successor has caught up".to_owned());
         }
@@ -147,6 +162,7 @@ impl NodeReport {
             slots_behind: sum(places.iter().filter_map(|&place| Some(lag(place)?.slots))),
             values_missing: sum(places.iter().filter_map(|&place| Some(lag(place)?.values))),
             log_bytes: sum(log_bytes),
+            cold_bytes: sum(cold.iter().map(|it| it.cold_bytes)),
             clear_bytes: sum(places
                 .iter()
                 .filter_map(|(_, it)| Some(it.keeper.as_ref()?.clear_bytes))),
@@ -311,6 +327,17 @@ fn troubles(answer: &Answer, places: &[Place]) -> Vec<String> {
         certificate.map(|it| format!("its certificate expires on {}", it.expiry_date())),
     ];
     troubles.into_iter().flatten().collect()
+}
+
+fn cold_storage_trouble(shards: &[&buckets::Status]) -> Option<String> {
+    let state = if shards.iter().any(|it| it.is_away) { "is away" } else { "fails" };
+    let fault = shards.iter().find_map(|it| it.fault.as_deref());
+    let fault = fault.map(|it| String::from_iter(it.escape_debug().take(FAULT_CHARS_MAX)));
+    let left = sum(shards.iter().filter(|it| it.is_leaving).map(|it| it.cold_bytes));
+    let left = left.map(bytesize::ByteSize);
+    (fault.map(|fault| format!("its cold storage {state}: {fault}")))
+        .or(left
+            .map(|left| format!("bringing {left} back from cold storage, as its disk has room")))
 }
 
 fn is_cut_off((survey, seen): Place) -> bool {

@@ -37,6 +37,10 @@ const HELP: &[(&str, &str)] = &[
     ("disk_bytes", "The size of this node's files of the log and of values."),
     ("low_on_space", "Whether this disk is nearly full or, at a leader, too many acceptors' are."),
     ("damaged_slots", "Slots whose share or fragments have rotted here, and are not yet repaired."),
+    ("cold_bytes", "The size of this node's objects in cold storage."),
+    ("hot_bytes", "What values take on the disk of this node with cold storage."),
+    ("hot_bytes_max", "The most that they should take."),
+    ("cold_storage_failing", "Whether its cold storage is away, or the last move has failed."),
     ("membership_version", "Counts the steps by which this shard's members have changed."),
     ("moving", "Whether this keeper leads, and is in the middle of a change of members."),
     ("leading", "Whether this keeper leads."),
@@ -62,6 +66,10 @@ const HELP: &[(&str, &str)] = &[
     (
         "acceptor_caught_lying",
         "Whether this keeper has caught this acceptor forging or withholding.",
+    ),
+    (
+        "acceptor_cold_storage_away",
+        "Whether this acceptor puts off a challenge, and says that its cold storage is away.",
     ),
     // Of a leader's acceptors.
     ("acceptor_voting", "Whether the leader counts this acceptor's votes."),
@@ -125,8 +133,19 @@ impl Gauges {
                 ("disk_bytes", status.disk_bytes),
                 ("low_on_space", status.low_on_space.into()),
                 ("damaged_slots", status.damaged_slots),
+                (
+                    "cold_storage_failing",
+                    status.cold_storage.iter().any(|it| it.fault.is_some()).into(),
+                ),
             ];
-            self.set(&[("shard", &shard.to_string())], values);
+            let cold = status.cold_storage.iter().flat_map(|it| {
+                [
+                    ("cold_bytes", it.cold_bytes),
+                    ("hot_bytes", it.hot_bytes),
+                    ("hot_bytes_max", it.hot_bytes_max),
+                ]
+            });
+            self.set(&[("shard", &shard.to_string())], values.into_iter().chain(cold));
         }
     }
 
@@ -185,11 +204,13 @@ impl Gauges {
             }
             for (position, _) in status.membership.positions() {
                 let name = &*label(position).expect("it has that position");
-                let is_caught = status.liars.iter().any(|liar| liar.acceptor == position);
-                self.set(
-                    &[shard, ("acceptor", name)],
-                    [("acceptor_caught_lying", is_caught.into())],
-                );
+                let liar = status.liars.iter().find(|liar| liar.acceptor == position);
+                let is_blamed = liar.map(|it| it.offence.is_blamed());
+                let values = [
+                    ("acceptor_caught_lying", (is_blamed == Some(true)).into()),
+                    ("acceptor_cold_storage_away", (is_blamed == Some(false)).into()),
+                ];
+                self.set(&[shard, ("acceptor", name)], values);
             }
         }
     }

@@ -5,7 +5,7 @@ use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use config::{Cluster, DevCluster};
+use config::{Cluster, DevCluster, Place, Role};
 use net::pki;
 use paxos::{ClusterId, Sharing};
 use toml_edit::DocumentMut;
@@ -70,6 +70,9 @@ fn create(args: &Args, path: PathBuf) -> Result<Cluster> {
         text = config::with_shards(&text, count.into())?;
     }
     let mut file = ClusterFile::new(&text, path.clone())?;
+    if let Some(place) = &args.cold_storage {
+        add_cold_storage(&mut file, place)?;
+    }
     check_ports(&file.parse()?, "choose other ports with --base-port")?;
     if args.site_key {
         file.create_site_key(&dealing::SiteKey::random(&mut rand::rng()))?;
@@ -77,6 +80,25 @@ fn create(args: &Args, path: PathBuf) -> Result<Cluster> {
     file.create_keys(None)?;
     pki::write_whole(&path, &file.document.to_string(), 0o644)?;
     file.parse()
+}
+
+fn add_cold_storage(file: &mut ClusterFile, place: &Place) -> Result<()> {
+    let cluster = file.parse()?;
+    let place = match place {
+        Place::Folder(folder) => Place::Folder(std::path::absolute(folder)?),
+        Place::S3 { .. } => {
+            file::set(&mut file.document, "pretend_buckets", true);
+            place.clone()
+        }
+    };
+    let tables = file.document["node"].as_array_of_tables_mut().expect("dev wrote them");
+    let nodes = cluster.nodes().iter().zip(tables.iter_mut());
+    for (node, table) in nodes.filter(|(node, _)| node.role == Role::Acceptor) {
+        let zone = cluster.zones().iter().find(|it| it.name == node.zone).expect("it is declared");
+        file::set(table, "cold_storage", place.join(&node.name).to_string());
+        file::set(table, "cold_storage_company", zone.provider());
+    }
+    Ok(())
 }
 
 fn resume(args: &Args, path: PathBuf) -> Result<Cluster> {
@@ -105,6 +127,11 @@ fn resume(args: &Args, path: PathBuf) -> Result<Cluster> {
     }
     if args.as_init && cluster.tuning.txn_limits() == config::TxnLimits::ETCD {
         bail!("--as-init: this cluster was made without it; {ADVICE}");
+    }
+    if args.cold_storage.is_some() && cluster.nodes().iter().all(|it| it.cold_storage.is_none()) {
+        bail!(
+            "--cold-storage: this cluster has none; resume it, edit cluster.toml, and run `blindlog apply`"
+        );
     }
     // Otherwise only the keepers' logs would say what is wrong.
     keeper_server::site_key::check_expected(&membership::View::new(cluster.clone()), &[])?;

@@ -62,6 +62,11 @@ pub struct Args {
     /// Delay messages, for this run, as if the zones were far apart
     #[arg(long, value_name = "PROFILE")]
     wan: Option<WanProfile>,
+    // Gains nothing on one machine but a rehearsal. Turn it on to try a bucket, with a small
+    // `hot_bytes` in cluster.toml. See journal/cold-storage.md.
+    /// Give each acceptor of a new cluster PLACE/NAME as cold storage: a folder, or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "PLACE")]
+    cold_storage: Option<config::Place>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]

@@ -15,6 +15,7 @@ mod losses;
 mod new_store;
 mod remains;
 mod source;
+mod untrusted_bucket;
 pub mod untrusted_disk;
 
 use std::collections::BTreeSet;

@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use acceptor::Entry;
 use anyhow::{Context, Result, ensure};
+use buckets::{Binding, ObjectBucket, Owner};
 use bytes::Bytes;
-use config::Cluster;
+use config::{Cluster, Place};
 use dealing::VerifyingKey;
 use paxos::acceptor::Seat;
 use paxos::{Address, Fragment, Opening, ShardId, Share, Slot, Unverified, Watermarks};
@@ -17,6 +18,7 @@ use segments::{Found, Reader};
 use values::Values;
 
 use super::folders::NamedFolder;
+use super::untrusted_bucket::UntrustedBucket;
 use super::untrusted_disk::{FailedReads, UntrustedDisk};
 
 /// Bound what is read ahead.
@@ -43,6 +45,8 @@ pub struct Source {
     /// The end of its log.
     end: Slot,
     pub failed_reads: FailedReads,
+    /// As the operator's file has it.
+    cold_storage: Option<Place>,
 }
 
 /// One pass over a source's fragments.
@@ -108,6 +112,7 @@ impl Source {
             gap,
             end,
             failed_reads,
+            cold_storage: cluster.node(&folder.name).and_then(|it| it.cold_storage.clone()),
         })
     }
 
@@ -129,7 +134,26 @@ impl Source {
 
     pub fn fragments(&self) -> Result<Fragments> {
         let disk = Arc::new(UntrustedDisk::open(&self.path, &self.failed_reads)?);
-        Ok(Fragments(acceptor::read_fragments(disk, self.seat)?))
+        let values = acceptor::read_fragments(disk.clone(), self.seat)?;
+        if values.has_cold_files() {
+            let place = self
+                .cold_storage
+                .clone()
+                .ok_or("it has cold files, and no `cold_storage` in cluster.toml");
+            let place = self.failed_reads.note(place).map_err(anyhow::Error::msg)?;
+            let binding =
+                Binding::find(&*disk)?.ok_or("it has cold files, and has lost its .bucket file");
+            let binding = self.failed_reads.note(binding).map_err(anyhow::Error::msg)?;
+            let owner = Owner {
+                cluster: self.seat.cluster,
+                node: self.name.clone(),
+                shard: self.seat.shard,
+            };
+            let (bucket, failed_reads) =
+                (ObjectBucket::new(place, &owner).patient(), self.failed_reads.clone());
+            values.read_from(Arc::new(UntrustedBucket { bucket, failed_reads }), binding.folder);
+        }
+        Ok(Fragments(values))
     }
 
     pub fn shares(&self) -> Result<Shares> {

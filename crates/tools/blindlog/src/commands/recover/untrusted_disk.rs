@@ -14,7 +14,7 @@ use segments::{Disk, File, RealDisk, Unreadable};
 /// No file that an acceptor writes is larger.
 pub const FILE_BYTES_MAX: u64 = 2 << 30;
 /// Each entry came in one message of at most 128 MiB, and no table or run of entries is longer.
-const READ_BYTES_MAX: usize = 160 << 20;
+pub const READ_BYTES_MAX: usize = 160 << 20;
 /// An honest folder's holes are the unwritten ends of a few segments.
 const HOLE_BYTES_MAX: u64 = 4 << 30;
 /// A file system that compresses also saves the zeros that pad each sync to a block. Of the 4 KiB,
@@ -45,12 +45,12 @@ impl FailedReads {
         self.0.get()
     }
 
-    fn note<T, E: ToString>(&self, read: Result<T, E>) -> Result<T, E> {
+    pub fn note<T, E: ToString>(&self, read: Result<T, E>) -> Result<T, E> {
         read.inspect_err(|error| _ = self.0.set(error.to_string()))
     }
 
     /// What is not there is known to be missing.
-    fn note_opening<T>(&self, opened: io::Result<T>) -> io::Result<T> {
+    pub fn note_opening<T>(&self, opened: io::Result<T>) -> io::Result<T> {
         match opened {
             Err(error) if error.kind() == ErrorKind::NotFound => Err(error),
             opened => self.note(opened),

@@ -117,7 +117,7 @@ impl Pollers {
         }));
         for index in 0..count {
             let shared = own.0.clone();
-            std::thread::Builder::new().name(name.into()).spawn(move || shared.run(index))?;
+            resources::threads::spawn(name, move || shared.run(index))?;
         }
         let mut started = STARTED.lock();
         started.retain(|it| it.strong_count() > 0);

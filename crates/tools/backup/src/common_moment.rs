@@ -26,7 +26,7 @@ use crate::{Plan, Time};
 pub enum Moved {
     /// It leaves out so many changes that the plan had before.
     Back { changes: usize },
-    /// Its shards' moments may differ.
+    /// The plan is unchanged, and its shards' moments may differ.
     Impossible,
 }
 
@@ -63,6 +63,7 @@ impl Plan {
             return Ok(Moved::Back { changes: 0 });
         }
         let second = date - fraction;
+        let at_first = (self.shards.clone(), self.limit);
         if !self.is_time_given {
             self.shards = shard_plans(&self.archive, newest, Some(date)).await?;
             self.limit = Some(date);
@@ -81,6 +82,7 @@ impl Plan {
         };
         if is_parted {
             if !newest.spans.contains(second) {
+                (self.shards, self.limit) = at_first;
                 return Ok(Moved::Impossible);
             }
             changes += shards.iter().map(|it| it.up_to_time).sum::<usize>();

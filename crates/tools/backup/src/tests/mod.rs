@@ -120,6 +120,7 @@ async fn shards_are_restored_as_they_were_at_one_moment() {
             let (was_a_moment, asked) = (is_a_moment(&plan).await, plan.time);
             if plan.move_to_common_moment(&prefix).await.unwrap() == Moved::Impossible {
                 assert!(!world.draft.spans.contains(Time(asked.0 / 1000 * 1000)), "seed {seed}");
+                assert_eq!(plan.limit, at);
                 continue;
             }
             assert!(

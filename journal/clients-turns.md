@@ -35,6 +35,19 @@ The profile is flat: no function of ours has over 1.5%. **No lock is contended,*
 
 The first two were timed together, so the read's gain belongs to both. **The write's gain is within the noise:** it is 4 to 8% beside the `links` threads of the same runs.
 
+At first the shared wait made reads 0.7 ms slower: the thread had begun its pause by the time that the file was written. It now does not pause while answers wait for the file.
+That took the median from 25.1 back to 24.2 ms, at the same CPU.
+
+All changes together, on all three keepers with 300 connections, in three runs of each build in turn:
+
+| µs on `clients` | before | after |
+|---|--:|--:|
+| 2,000 writes/s | 214; 201; 218 | 200; 193; 201 |
+| 15,000 writes/s | 75; 75; 75 | 73; 68; 68 |
+| 15,000 reads/s, with `audit-spool` | 98; 94; 92 | 76; 78; 76 |
+
+The second build also has other changes to links and acceptors. Its writes were timed before the fix of the pause, and its reads after it, in runs of their own, beside which the first build took 91.
+
 The old interval suited calls of 30 ms, and gathered almost nothing for reads of 3. Clients that wait for each answer lose nothing by the new one:
 20 and 60 of them did 6,400 to 19,300 calls a second, within 1% of before, in three runs of each.
 

@@ -137,7 +137,10 @@ pub async fn serve(
 
     let gather = || {
         thread_share::forget_turns();
-        turns::wait_for_next();
+        // The file takes microseconds, and its thread could not end the pause.
+        if !audit::Spool::is_awaited_here() {
+            turns::wait_for_next();
+        }
     };
     // Apart from the threads of links, so that no flood of requests can delay a heartbeat.
     let threads = tokio::runtime::Handle::current().metrics().num_workers();

@@ -24,6 +24,7 @@ use crate::errors;
 pub use calls::{User, ending, ending_of_kv, unless_failed};
 pub use queue::try_to_fold_all;
 pub use scribe::{Flushes, Scribe};
+pub use spool::Spool;
 
 const FLUSH_PATIENCE: Duration = Duration::from_secs(5);
 const CROWDED_PAUSE: Duration = Duration::from_millis(20);

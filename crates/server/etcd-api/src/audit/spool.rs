@@ -104,6 +104,11 @@ impl Spool {
         }
     }
 
+    /// Whether answers on this thread wait for the file.
+    pub fn is_awaited_here() -> bool {
+        ROUND.with_borrow(Weak::upgrade).is_some_and(|it| !it.has_ended.initialized())
+    }
+
     fn must_await(&self, number: u64) -> bool {
         *self.written.borrow() < number && !self.is_slow.load(Relaxed)
     }
@@ -433,6 +438,7 @@ mod tests {
             settle().await;
             let have_ended = Vec::from_iter(calls.iter().map(|it| it.is_finished()));
             assert_eq!(have_ended, [written >= 3, written >= 3, written >= 3, written == 4]);
+            assert_eq!(Spool::is_awaited_here(), written < 4);
         }
         let began = tokio::time::Instant::now();
         wait(5).await.unwrap();

@@ -30,7 +30,15 @@ One log could hold no more than one machine's disks. Shards give room, but refus
 
 ## What it costs
 
-Not measured yet.
+From a crowded machine, with all ten nodes and the load on two cores, disks in memory, and a folder for a bucket. `bench --load 80000` wrote 8 KiB records, three times each way in turn, with `hot_bytes` at 64 MiB and 220 MiB of shares at each acceptor.
+
+| | off | on |
+|---|---|---|
+| CPU of all seven acceptors, in µs a write | 39, 37, 45 | 56, 67, 73 |
+| Writes a second | 11,300, 11,500, 8,600 | 10,600, 9,400, 8,300 |
+| Files of values on one acceptor's disk at the end | 215 MiB | 42 MiB, and 1.3 MiB of stubs |
+
+So a move costs each acceptor about 3.5 µs a write: the file is read, written to the bucket, and read back. S3 adds a hash and TLS to that. The peak's p99, the time of a cold read and the pace of a refill from buckets were not measured. A test counts one request for each cold read.
 
 ## What is open
 
@@ -38,6 +46,7 @@ Not measured yet.
 - A compaction that meets a hung bucket waits 3 s, once, and under heavy load that acceptor's writer waits with it. A slow bucket slows cleaning, and so writers.
 - A refill is not held back to `hot_bytes`, only by the disk's room.
 - Google's and Azure's own interfaces are not built in. Nothing was run against a real cloud, or checked against the clouds' documents.
+- Never tried with cold storage: a real full file system, real power cuts, `declare-lost`, `rebalance`, an interrupted `replace`, lying acceptors, and the secrecy audit's own reading of buckets.
 - The cluster simulator has no bucket. The faulty one is in `values/tests/cold.rs`, and the simulator has only the leader's side of an outage.
 - The first use of a bucket starts two threads. If the kernel refuses those, the node ends.
 - The mover looks at every file at each step. That is fine for thousands, and was not measured for 100,000.

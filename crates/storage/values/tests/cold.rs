@@ -316,6 +316,21 @@ fn a_move_either_way_survives_a_cut_at_each_step() {
     }
 }
 
+/// A crash may keep a later change of names, and undo an earlier one.
+#[test]
+fn one_small_move_survives_every_way_in_which_names_can_be_lost() {
+    for (step, seed) in (0..10).flat_map(|step| (0..50).map(move |seed| (step, seed))) {
+        let mut rig = Rig::new(seed);
+        rig.append(4).unwrap();
+        rig.appender.close().unwrap();
+        rig.disk.cut_power_after(step);
+        _ = rig.offload(0).and_then(|()| rig.mover.sweep());
+        rig.reopen();
+        rig.assert_no_object_is_left_behind();
+        rig.assert_whole();
+    }
+}
+
 #[test]
 fn the_disk_keeps_within_its_bound_and_the_bucket_levels_off() {
     let mut rig = Rig::new(1);

@@ -126,6 +126,7 @@ func TestStatusWithoutALeaderNamesNoRevision(t *testing.T) {
 	client := connect(t, c, c.Keepers()[0])
 	do(t, client, clientv3.OpPut("k", ""))
 	c.Acceptors().Kill()
+	cluster.OutlastReadLeases()
 	// The stock client would ask again until its deadline.
 	status, err := pb.NewMaintenanceClient(client.ActiveConnection()).Status(bounded(t), &pb.StatusRequest{})
 	if !errors.Is(rpctypes.Error(err), rpctypes.ErrNoLeader) {

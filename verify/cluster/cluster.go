@@ -25,6 +25,10 @@ import (
 // Patience bounds every wait for progress. It is long because no check here is about speed.
 const Patience = 90 * time.Second
 
+// OutlastReadLeases is for a test that has just taken away a quorum of acceptors. Keepers may go on
+// confirming reads among themselves for this long, and no longer.
+func OutlastReadLeases() { time.Sleep(200 * time.Millisecond) }
+
 // Options say how a cluster differs from the one `blindlog dev` starts.
 type Options struct {
 	Sharing string         // "ssms" (also when empty) or "shamir"

@@ -176,6 +176,7 @@ func TestTheGatewayKeepsRightsAndRefusesBadInput(t *testing.T) {
 		}
 	}
 	c.Acceptors().Kill()
+	cluster.OutlastReadLeases()
 	if status, text := gatewayOf(t, c, "client", false).ask(t, "GET /health", ""); status != 503 {
 		t.Errorf("with no acceptors, /health says %d %s", status, text)
 	}
@@ -212,6 +213,7 @@ func TestARenewalThatFailsHasItsErrorsStatus(t *testing.T) {
 	_, err := connect(t, c, c.Keepers()[0]).Get(bounded(t), "k")
 	must(t, err)
 	c.Acceptors().Kill()
+	cluster.OutlastReadLeases()
 	if status, text := gatewayOf(t, c, "client", false).ask(t, "POST /v3/lease/keepalive", `{"ID": 7}`); status != 503 {
 		t.Errorf("with no acceptors, a renewal got %d %s", status, text)
 	}

@@ -85,8 +85,9 @@ func TestLockWaitersOutlastAnOutageOrLeaveAfterIt(t *testing.T) {
 	awaitCount(t, client, "ward/", 3)
 
 	c.Acceptors()[:3].Kill()
+	cluster.OutlastReadLeases()
 	failedRead := func() { begin(t, bounded(t), client, election+"Leader", "ward")() }
-	// A waiter reads every 2 s, so one of its reads fails meanwhile.
+	// A waiter looks again once its keeper confirms no reads, so one of its reads fails meanwhile.
 	for range 3 {
 		failedRead()
 	}

@@ -47,4 +47,4 @@ pub use rules::{SHARDS_MAX, Violation};
 pub use shard::{Move, Shard};
 pub use spelling::Spelling;
 pub use spread::Spread;
-pub use tuning::{HISTORY_BYTES_MIN, Pace, Tuning, TxnLimits};
+pub use tuning::{ConfirmReads, HISTORY_BYTES_MIN, Pace, Tuning, TxnLimits};

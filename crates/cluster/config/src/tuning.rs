@@ -1,4 +1,4 @@
-//! The optional `[tuning]` table. No value here bears on safety.
+//! The optional `[tuning]` table. No value here bears on safety, but as [`ConfirmReads`] says.
 
 use std::time::Duration;
 
@@ -28,6 +28,18 @@ impl TxnLimits {
     pub const MAX: Self = Self { operations: 10_000, bytes: 32 * MIB };
 }
 
+/// Who assures a read that no later leader exists.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ConfirmReads {
+    /// All keepers or a quorum of acceptors, whichever answers first.
+    Keepers,
+    // Gains reads that rest on no clock even if a keeper runs twice. Off because each read then takes a
+    // round trip to the fifth acceptor. Set it if keepers are VMs that get cloned or rolled back with
+    // their memory. See journal/keepers-confirm-reads.md.
+    Acceptors,
+}
+
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
@@ -38,6 +50,8 @@ pub struct Tuning {
     /// answers take more than a fiftieth of this, a crowded keeper refuses requests.
     #[serde(deserialize_with = "units::duration")]
     pub request_timeout: Duration,
+    /// Keepers, unless it is set.
+    pub confirm_reads: Option<ConfirmReads>,
     // Higher limits let a patient's bundle be one transaction. They are etcd's unless set, so that
     // a cluster from an earlier release refuses what it always did. `init` sets the highest. See
     // journal/whole-bundles.md.
@@ -157,6 +171,7 @@ impl Default for Tuning {
         Self {
             election_timeout: Duration::from_millis(700),
             request_timeout: Duration::from_secs(5),
+            confirm_reads: None,
             txn_operations_max: TxnLimits::ETCD.operations,
             txn_bytes_max: TxnLimits::ETCD.bytes,
             batch_interval: Duration::from_millis(3),

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use config::{Change, Cluster, Node, Role, Spelling};
+use config::{Change, Cluster, ConfirmReads, Node, Role, Spelling};
 use paxos::{AcceptorId, Member, Membership, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -117,14 +117,16 @@ impl Configuration {
     }
 
     pub fn desired(&self, shard: ShardId) -> Desired {
-        let Membership { acceptors, keepers, site_keys, .. } =
-            self.cluster(Path::new("")).membership(shard);
+        let cluster = self.cluster(Path::new(""));
+        let Membership { acceptors, keepers, site_keys, .. } = cluster.membership(shard);
         let keepers = keepers.into_iter().flatten().collect();
         Desired {
             version: self.history.last_departure,
             acceptors,
             keepers,
             site_key: site_keys.current,
+            keepers_confirm_reads: config::is_upgraded(cluster.protocol)
+                && cluster.tuning.confirm_reads != Some(ConfirmReads::Acceptors),
         }
     }
 

@@ -16,6 +16,8 @@ pub struct Desired {
     pub acceptors: Vec<Member>,
     pub keepers: Vec<Member>,
     pub site_key: Option<KeyCheck>,
+    /// Whether the leader is to name [witnesses](paxos::witness).
+    pub keepers_confirm_reads: bool,
 }
 
 /// What the leader sees.
@@ -196,7 +198,13 @@ mod tests {
         keepers: &[Health],
     ) -> Vec<String> {
         let [acceptors, wanted_keepers] = wanted.map(members);
-        let desired = Desired { version: 1, acceptors, keepers: wanted_keepers, site_key: None };
+        let desired = Desired {
+            version: 1,
+            acceptors,
+            keepers: wanted_keepers,
+            site_key: None,
+            keepers_confirm_reads: true,
+        };
         let (observed, mut steps) =
             (Observed { incoming, keepers, log: Slot(0)..Slot(9) }, Vec::new());
         while let Step::Change(next) = next_step(current, &desired, &observed)
@@ -306,7 +314,8 @@ mod tests {
     #[test]
     fn the_only_keeper_that_is_current_does_not_retire() {
         let (acceptors, keepers) = (members("123"), members("abc"));
-        let desired = Desired { version: 1, acceptors, keepers, site_key: None };
+        let desired =
+            Desired { version: 1, acceptors, keepers, site_key: None, keepers_confirm_reads: true };
         let surplus =
             |first| surplus_keeper(&joined(), &desired, &[first, Silent, Silent, Current]);
         assert_eq!([Current, CatchingUp].map(surplus), [Some(KeeperId(3)), None]);
@@ -320,6 +329,7 @@ mod tests {
             acceptors: members("123"),
             keepers: members("abc"),
             site_key: None,
+            keepers_confirm_reads: true,
         };
         for (trim, clean_since) in [(8, 0), (9, 4)] {
             settle(&mut current, &desired, &(Slot(trim)..Slot(20)));

@@ -328,3 +328,19 @@ fn the_last_acceptors_to_leave_are_told_so_even_once_they_no_longer_count() {
     let generations = told.filter(|it| it.name == "acceptor-7").map(|it| it.generation);
     assert_eq!(Vec::from_iter(generations), Vec::from_iter((2..=10).rev()));
 }
+
+#[test]
+fn keepers_confirm_reads_from_the_upgrade_on_unless_that_is_turned_off() {
+    let confirm = |protocol: u32, tuning: &str| {
+        let mut file: toml_edit::DocumentMut = Log::new().configuration.text.parse().unwrap();
+        file["protocol"] = toml_edit::value(i64::from(protocol));
+        file["tuning"] = tuning.parse::<toml_edit::DocumentMut>().unwrap().into_item();
+        let cluster = Cluster::parse(&file.to_string(), "").map_err(|it| it.to_string())?;
+        Ok::<_, String>(Configuration::first(&cluster).desired(ShardId(0)).keepers_confirm_reads)
+    };
+    let (keepers, acceptors) = ("confirm_reads = 'keepers'", "confirm_reads = 'acceptors'");
+    assert_eq!([confirm(14, ""), confirm(14, keepers)], [Ok(true), Ok(true)]);
+    assert_eq!([confirm(13, ""), confirm(14, acceptors)], [Ok(false), Ok(false)]);
+    assert!(confirm(13, acceptors).unwrap_err().contains("blindlog upgrade"));
+    assert!(confirm(14, "confirm_reads = 'leader'").unwrap_err().contains("`acceptors`"));
+}

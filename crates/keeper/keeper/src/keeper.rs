@@ -6,6 +6,7 @@ mod reconfiguration;
 mod report;
 mod scoring;
 mod site_keys;
+mod witnesses;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,8 +16,8 @@ use bytes::Bytes;
 use dealing::Dealer;
 use membership::Desired;
 use paxos::{
-    AcceptorId, AcceptorSet, Election, KeeperId, MemberId, Opening, Rank, Reply, Request, Score,
-    Signed, Slot, Unverified,
+    AcceptorId, AcceptorSet, Election, Incarnation, KeeperId, MemberId, Opening, Rank, Reply,
+    Request, Score, Signed, Slot, Unverified,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -43,6 +44,7 @@ use crate::spread::{Arrivals, Batch, Reach, RecentValues, Spreader};
 use crate::status::Offence;
 use crate::streak::Streak;
 use crate::term::{self, Context, Term};
+use crate::witness::Witnessing;
 pub use parts::Keeper;
 use parts::{Candidacy, context};
 
@@ -118,6 +120,7 @@ impl Keeper {
             arrivals: Arrivals::default(),
             refusals: Refusals::default(),
             reads: Reads::new(rng.next_u64()),
+            witness: Witnessing::new(Incarnation(incarnation)),
             peers: Peers::new(&settings),
             followers: Followers::default(),
             catch_up_rate: CatchUpRate::new(&settings.tuning, now),
@@ -261,7 +264,8 @@ impl Keeper {
         }
     }
 
-    /// Acts on the inputs so far. Call it again after more, or at [`Keeper::wake_at`].
+    /// Acts on the inputs so far. Call it again after more, or at [`Keeper::wake_at`]. Leases are
+    /// timed by `now`, so read it after those inputs have arrived, from a clock that counts suspension.
     pub fn poll(&mut self, now: Duration, wall_clock: SystemTime) -> Vec<Output> {
         self.out.wake_at = now + self.settings.timing().heartbeat / 2;
         loop {
@@ -367,6 +371,18 @@ impl Keeper {
             }
             (Message::AskReadIndex { ask }, Some(term)) => term.handle_ask(from, ask),
             (Message::ReadIndex(point), _) => self.reads.handle_read_index(point),
+            (Message::AskVoucher(ballot, ask), term) => {
+                self.witness.handle_ask(from, ballot, ask);
+                term.iter().for_each(|it| it.offer_read_index(from, ballot, ask, &mut self.out));
+            }
+            (Message::Voucher(voucher), _) => self.reads.handle_voucher(voucher),
+            (Message::UnconfirmedReadIndex(ballot, point, witnesses), _) => {
+                self.reads.handle_unconfirmed(ballot, point, witnesses);
+            }
+            (Message::AskLease(ask), Some(term)) => term.handle_ask_lease(from, ask),
+            (Message::Lease(ballot, ask), _) => self.witness.handle_lease(ballot, ask),
+            (Message::Fence(ballot), _) => self.witness.handle_fence(from, ballot, &mut self.out),
+            (Message::Fenced(ballot, witness), Some(term)) => term.handle_fenced(ballot, witness),
             (Message::Follow(follow), _) => self.followers.handle_follow(from, follow, now),
             (Message::Feed(mut feed), None) => {
                 if declines_values {
@@ -421,6 +437,7 @@ impl Keeper {
                 self.campaign(now);
             }
             (Message::AskReadIndex { .. } | Message::Appended(_) | Message::Synced(_), None)
+            | (Message::AskLease(_) | Message::Fenced(..), None)
             | (Message::Feed(_) | Message::Fed { .. }, Some(_))
             | (Message::TakeOver(_) | Message::Fetched(..) | Message::Spread(..), _) => {}
         }
@@ -466,7 +483,7 @@ impl Keeper {
             (Finished::Term(ballot, finished), Some(term)) if term.lead().ballot == ballot => {
                 term.finish(finished, context!(self, now));
             }
-            (Finished::Pieces(rank, each), _) if rank == self.members.rank() => {
+            (Finished::Pieces(rank, each), _) if rank == self.members.spreading_rank() => {
                 for (number, pieces) in each {
                     self.out.request(number, Request::Spread(number, pieces));
                 }
@@ -532,7 +549,8 @@ impl Keeper {
             self.lost_acceptors = LostAcceptors::default();
         }
         let answering = quorums.acceptor_ids().filter(|&id| self.election.is_answering(id, now));
-        let (answering, rank) = (AcceptorSet::from_iter(answering), self.members.rank());
+        let (answering, rank) = (AcceptorSet::from_iter(answering), self.members.spreading_rank());
+        let witnessed = serving.filter(|&(_, ballot)| self.has_witnesses(ballot));
         let is_cut_off = answering.is_empty();
         let declines_values = self.declines_values(now);
         let Self { log, peers, settings, out, .. } = self;
@@ -549,7 +567,8 @@ impl Keeper {
         {
             self.refusals.note_long_wait(now);
         }
-        self.reads.poll(serving, log, settings, now, out);
+        self.witness.poll(witnessed.map(|(leader, _)| leader), now, out);
+        self.reads.poll(serving, witnessed.is_some(), log, settings, now, out);
         // A leader that lacks the votes for a write cannot confirm a read either.
         let has_votes = |(id, _)| peers.alive(now).any(|(it, beat)| it == id && !beat.lacks_votes);
         let is_served = serving.is_some_and(has_votes);

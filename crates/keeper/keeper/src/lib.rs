@@ -38,6 +38,7 @@ mod spread;
 mod status;
 mod streak;
 mod term;
+mod witness;
 
 pub use flow::HeldBytes;
 pub use job::{Done, Job, Lane, RUNS_MAX};

@@ -19,6 +19,8 @@ pub(crate) struct Members {
     pub reassigned: Vec<KeeperId>,
     /// When to look for the next step.
     pub step_at: Duration,
+    /// The earliest time for the next change of witnesses.
+    pub name_witnesses_at: Duration,
     /// When the incoming acceptor last had a session, or was first called.
     pub incoming_heard_at: Duration,
     /// When the incoming acceptor's turn began.
@@ -42,6 +44,7 @@ impl Members {
             established,
             reassigned,
             step_at,
+            name_witnesses_at: Duration::ZERO,
             incoming_heard_at,
             turn_began_at: Duration::ZERO,
             turns_missed: 0,
@@ -61,6 +64,13 @@ impl Members {
 
     pub fn rank(&self) -> Rank {
         self.signed().map(|it| it.unverified().rank()).unwrap_or_default()
+    }
+
+    /// Names the acceptors that values are spread to. A change of witnesses leaves it as it is.
+    pub fn spreading_rank(&self) -> Rank {
+        self.signed()
+            .map(|it| Rank(it.unverified().ballot, self.membership().version))
+            .unwrap_or_default()
     }
 
     /// An acceptor answers a probe only with an opening, until it is known not to have a later one.

@@ -10,8 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use dealing::{Entry, Value, ValueRef};
 use paxos::{
-    AcceptorId, AcceptorSet, Address, Addresses, Ballot, Chain, DealingId, Handle, KeeperId,
-    KeyCheck, Piece, Rank, Score, Slot, Tag,
+    AcceptorId, AcceptorSet, Address, Addresses, Ballot, Chain, DealingId, Handle, Incarnation,
+    KeeperId, KeyCheck, Piece, Rank, Score, Slot, Tag,
 };
 use serde::{Deserialize, Serialize};
 
@@ -70,6 +70,26 @@ pub enum Message {
     Lacks(Vec<Handle>),
     /// So many bytes of the values that the keeper spread did not get there in time.
     Late(Receiver, u64),
+    /// Asks a [witness](paxos::witness) whether this ballot stands, for reads that have already arrived.
+    AskVoucher(Ballot, u64),
+    Voucher(Voucher),
+    /// The leader's part of the answer. It holds only with a [`Voucher`] from each of these.
+    UnconfirmedReadIndex(Ballot, ReadIndex, Vec<Incarnation>),
+    /// A witness, and its clock's reading.
+    AskLease((Incarnation, Duration)),
+    /// Acceptors have confirmed this ballot, in a round that began after that ask arrived.
+    Lease(Ballot, (Incarnation, Duration)),
+    /// A candidate asks the receiver to vouch for no earlier ballot than this.
+    Fence(Ballot),
+    Fenced(Ballot, Incarnation),
+}
+
+/// When it answered this ask, the witness had a lease from the ballot and no fence above it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Voucher {
+    pub witness: Incarnation,
+    pub ballot: Ballot,
+    pub ask: u64,
 }
 
 /// Who is sent some values by the keeper that took them.
@@ -368,6 +388,13 @@ impl wire::Message for Message {
             | Self::Fed { .. }
             | Self::AskReadIndex { .. }
             | Self::ReadIndex(_)
+            | Self::AskVoucher(..)
+            | Self::Voucher(_)
+            | Self::UnconfirmedReadIndex(..)
+            | Self::AskLease(_)
+            | Self::Lease(..)
+            | Self::Fence(_)
+            | Self::Fenced(..)
             | Self::Follow(_)
             | Self::TakeOver(_)
             | Self::Reconnected

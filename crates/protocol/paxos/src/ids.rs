@@ -59,7 +59,7 @@ number! {
     KeyCheck(u64), "{:016x}"
 }
 number! {
-    /// Drawn at random each time an acceptor starts.
+    /// Drawn at random each time an acceptor or a keeper starts.
     Incarnation(u64), "{:016x}"
 }
 number! {

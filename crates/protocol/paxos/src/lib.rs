@@ -21,6 +21,7 @@ mod inflights;
 pub mod leader;
 mod membership;
 pub mod messages;
+mod opening_encoding;
 mod page_size;
 mod quorums;
 mod room;
@@ -33,6 +34,7 @@ mod signed;
 mod site_keys;
 pub mod spread;
 mod statements;
+pub mod witness;
 
 pub use acceptor::Acceptor;
 pub use acceptor_set::AcceptorSet;

@@ -66,7 +66,7 @@ pub enum Reply {
     /// live values of those slots, except in `gap`. It votes for nothing from the gap on.
     Accepted {
         session: Session,
-        /// Of the membership in the opening that it has.
+        /// The second part of the [`Rank`] of the opening that it has.
         version: u64,
         matched: Slot,
         gap: Range<Slot>,

@@ -1,5 +1,5 @@
 //! What keepers sign: a [`Ballot`] when they campaign, an [`Opening`] when recovery ends or
-//! the membership changes, and [`Watermarks`] as the term goes on.
+//! the membership or the witnesses change, and [`Watermarks`] as the term goes on.
 
 use std::ops::Range;
 
@@ -11,13 +11,14 @@ use crate::ids::{Ballot, DealingId, Life, Slot};
 use crate::membership::Membership;
 use crate::secured::Secured;
 use crate::signed::Statement;
+use crate::witness::Witnesses;
 
 /// Everything that one term will ever propose, by tag: the recovered chain, and after it the
 /// ballot's own dealing in every slot. It plays the part of PBFT's new-view message.
 ///
 /// The paper's acceptors keep an accepted ballot for each slot. Ours keep the latest opening and a
 /// prefix of its log, and so vote for that prefix at its ballot. One signature covers the term.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Opening {
     pub ballot: Ballot,
     /// The one that the term found, or else a new one.
@@ -26,9 +27,11 @@ pub struct Opening {
     pub membership: Membership,
     /// The term's log as far as it went when this was signed.
     pub recovered: Chain,
+    /// The keepers that confirm reads. To change them, too, the leader signs another opening.
+    pub witnesses: Witnesses,
 }
 
-/// Orders openings: by ballot, and then by the membership's version.
+/// Orders openings: by ballot, and then by the changes of membership and of witnesses.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -52,7 +55,7 @@ pub struct Watermarks {
 
 impl Opening {
     pub fn rank(&self) -> Rank {
-        Rank(self.ballot, self.membership.version)
+        Rank(self.ballot, self.membership.version.saturating_add(self.witnesses.changes))
     }
 
     /// None before the first term.

@@ -1,7 +1,7 @@
 //! The keeper's thread: takes in mail, polls the keeper, and carries out its outputs.
 
 use std::collections::HashMap;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use membership::Desired;
 use net::Identity;
@@ -10,6 +10,7 @@ use reactors::{Answers, Asker};
 use store::{Folder, Reader, Store};
 use tokio::sync::{oneshot, watch};
 
+use crate::clock::Clock;
 use crate::links::Links;
 use crate::mailbox::{Inbox, Mail, turn_away_during};
 use crate::published::Published;
@@ -39,7 +40,7 @@ pub(crate) struct Driver {
     /// What the configuration in the store wants, and that configuration's version.
     desired: Option<(u64, Desired)>,
     is_displaced: bool,
-    started: Instant,
+    started: Clock,
     last_request_id: RequestId,
     writers: HashMap<RequestId, Asker<WriteResult>>,
     readers: HashMap<RequestId, Asker<ReadResult>>,
@@ -81,7 +82,7 @@ impl Driver {
             identity,
             desired: None,
             is_displaced: false,
-            started: Instant::now(),
+            started: Clock::start(),
             last_request_id: RequestId(rand::random::<u64>() >> 1),
             writers: HashMap::new(),
             readers: HashMap::new(),
@@ -114,6 +115,8 @@ impl Driver {
             for request in requests.into_iter().chain(inbox.requests.take()) {
                 self.take_request(request, now);
             }
+            // Mail may have come since `now` was read, and leases are timed from after it.
+            let (woke_at, now) = (now, self.started.elapsed());
             let outputs = self.keeper.poll(now, SystemTime::now());
             // Whoever is refused a read looks at the status, to see whether to ask the leader.
             let refuses_read = outputs.iter().any(|it| matches!(it, Output::MayRead(_, Err(_))));
@@ -131,7 +134,7 @@ impl Driver {
             self.carry_out(outputs, inbox)?;
             self.say_farewell_if_due(now);
             self.follow_store(is_status_due, now)?;
-            busy.add(self.started.elapsed() - now);
+            busy.add(self.started.elapsed() - woke_at);
         }
         turn_away_during(inbox, self.jobs_running, Duration::ZERO, || ());
         Ok(self.keeper.opening().expect("it began with a place, so it has learned one").clone())

@@ -10,6 +10,7 @@ mod announcer;
 mod balance;
 pub mod begun;
 mod calls;
+mod clock;
 mod confirmations;
 pub mod disk_key;
 mod driver;

@@ -34,8 +34,13 @@ pub fn opening(ballot: Ballot, membership: Membership, slots: Range<Slot>) -> Op
     recovered.push(&Tag { slot: slots.start, dealing, previous: dealing, ..Tag::default() });
     let ballot = Ballot { nonce: ballot.nonce.saturating_sub(1), ..ballot };
     let life = ballot.life();
-    let term =
-        Opening { ballot: Ballot { nonce: dealing.0, ..ballot }, life, membership, recovered };
+    let term = Opening {
+        ballot: Ballot { nonce: dealing.0, ..ballot },
+        life,
+        membership,
+        recovered,
+        ..Opening::default()
+    };
     Opening { ballot, recovered: term.log(slots), ..term }
 }
 

@@ -22,6 +22,7 @@ pub mod properties {
     pub const VALUES: &str = "a committed value keeps its quorum, even when its slot is trimmed";
     pub const FRAGMENTS: &str = "outside its gap, an acceptor has each trimmed slot's own fragment";
     pub const READS: &str = "no stale read is confirmed";
+    pub const FENCES: &str = "a deposed leader's witnesses are fenced";
     pub const TRIMS: &str = "nobody trims or starts over past a committed trim point";
     pub const BALLOTS: &str = "no leader gives way to a ballot that no keeper had";
     pub const FORGERS: &str = "every forger of a signature is named, and nobody else";
@@ -43,6 +44,7 @@ pub mod properties {
     pub const DECLARED: &str = "without copies, a leader waits until the operator helps";
     pub const READMITTED: &str = "a lost disk is admitted again";
     pub const VOUCHED: &str = "a liar or a lost disk vouches for a stale read";
+    pub const FENCED: &str = "a leader is deposed while it has witnesses";
     pub const STARTED_OVER: &str = "a keeper starts over at a trim point";
     pub const BACKFILLED: &str = "an acceptor that skipped to a trim point votes again";
     pub const MOVED: &str = "an acceptor retires after a move";
@@ -138,6 +140,9 @@ impl Check {
             }),
             Property::<Self>::always(properties::READS, |_, world| {
                 !world.terms.iter().any(|term| term.has_confirmed_stale_read())
+            }),
+            Property::<Self>::always(properties::FENCES, |_, world| {
+                !world.terms.iter().any(|term| term.has_unfenced_witnesses(&world.fenced))
             }),
             Property::<Self>::always(properties::TRIMS, |_, world| {
                 let acceptors = world.hosts.iter().map(|host| host.machine.acceptor());
@@ -242,6 +247,11 @@ impl Check {
             Property::<Self>::sometimes(properties::LOCAL, |_, world| {
                 let mut disks = world.hosts.iter().map(|host| host.machine.disk());
                 !world.acknowledged.is_empty() && disks.all(|it| it.firm_dealing(Slot(0)).is_none())
+            })
+        }));
+        all.extend((self.setup.size.namings > 0).then(|| {
+            Property::<Self>::sometimes(properties::FENCED, |_, world| {
+                world.terms[0].has_unfenced_witnesses(&Default::default())
             })
         }));
         all.extend((restores > 0).then(|| {

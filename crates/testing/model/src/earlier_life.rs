@@ -47,7 +47,8 @@ impl Relic {
         if self != Self::Empty {
             recovered.push(&Tag { dealing: DealingId(NONCE + 1), ..Tag::default() });
         }
-        let opening = signer().sign(Opening { ballot, life, membership, recovered });
+        let opening =
+            signer().sign(Opening { ballot, life, membership, recovered, ..Opening::default() });
         let (committed, trim, secured) = (Slot(2), Slot(1), paxos::Secured::firmly(Slot(2)));
         let marks = Watermarks { ballot, life, committed, trim, secured, ..Watermarks::default() };
         match self {

@@ -24,6 +24,7 @@ mod set;
 mod size;
 mod term;
 mod walk;
+pub mod witnesses;
 mod world;
 
 pub use check::{Check, properties};

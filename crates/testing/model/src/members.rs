@@ -33,7 +33,13 @@ pub fn desired(spares: impl IntoIterator<Item = AcceptorId>, quorums: Quorums) -
     for spare in spares {
         acceptors[share_number(spare, quorums).index()] = member(spare);
     }
-    Desired { version: 0, acceptors, keepers: Vec::new(), site_key: None }
+    Desired {
+        version: 0,
+        acceptors,
+        keepers: Vec::new(),
+        site_key: None,
+        keepers_confirm_reads: false,
+    }
 }
 
 /// Those by whose shares recovery judges a slot.

@@ -63,4 +63,6 @@ pub enum Rule {
     RememberedRefills,
     /// Without it, an acceptor votes before the others have stored that it holds anything.
     NamedVoters,
+    /// Without it, witnesses confirm reads as soon as their opening is signed.
+    EstablishedWitnesses,
 }

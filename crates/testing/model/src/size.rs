@@ -58,6 +58,9 @@ pub struct Size {
     /// Changes of membership in all. A move takes three.
     #[arg(long, default_value_t = 0)]
     pub steps: usize,
+    /// Times that a leader names witnesses, or ceases to.
+    #[arg(long, default_value_t = 0)]
+    pub namings: usize,
     /// The part that one liar has in the first move. Any other is a bystander.
     #[arg(long, default_value = "bystander", requires = "spares")]
     pub liar_is: Role,

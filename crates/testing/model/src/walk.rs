@@ -70,7 +70,11 @@ fn weight(step: &Step) -> usize {
         Step::Wipe(_) => 8,
         Step::Hear(..) | Step::Trim(_) | Step::Impersonate(..) => 3,
         Step::Write(_) | Step::Learn(..) | Step::Retire(..) => 3,
-        Step::Prepare(..) | Step::Recover(..) | Step::Round(_) | Step::Reconfigure(..) => 8,
+        Step::Prepare(..)
+        | Step::Recover(..)
+        | Step::Round(_)
+        | Step::Reconfigure(..)
+        | Step::NameWitnesses(_) => 8,
         Step::Tear(..) | Step::Repair(..) => 1,
         Step::BackUp(..) => 5,
         Step::Confirm(..) | Step::Accept(..) | Step::Announce(..) | Step::Backfill(..) => 16,

@@ -1,13 +1,14 @@
 //! A [`World`] is one state of the search: the acceptors, two keepers, and what was
 //! acknowledged.
 
+use std::collections::BTreeSet;
 use std::hash::{BuildHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use foldhash::quality::FixedState;
 use itertools::{Itertools, iproduct};
 use membership::Health;
-use paxos::{AcceptorId, Chain, DealingId, Opening, Request, Slot};
+use paxos::{AcceptorId, Chain, DealingId, Incarnation, Opening, Request, Slot};
 
 use crate::earlier_life::Relic;
 use crate::history::{Copies, History, Standbys};
@@ -30,6 +31,8 @@ pub struct World {
     pub acknowledged: Vec<DealingId>,
     /// The highest trim point that a leader has set.
     pub trim: Slot,
+    /// The witnesses that any candidate has fenced.
+    pub fenced: BTreeSet<Incarnation>,
     /// Of the terms that have ended.
     past: History,
     restores_left: usize,
@@ -38,6 +41,7 @@ pub struct World {
     repairs_left: usize,
     trims_left: usize,
     steps_left: usize,
+    namings_left: usize,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -81,6 +85,7 @@ pub enum Step {
     Write(usize),
     /// The next step toward the table with these spares, and any trouble with the newcomer.
     Reconfigure(usize, Set, Option<Health>),
+    NameWitnesses(usize),
     /// Before it campaigns, the keeper hears of this opening of the [`History`].
     Learn(usize, usize),
     /// The acceptor hears of this established opening, which does not list it.
@@ -116,6 +121,7 @@ impl World {
                 .map(|number| Arc::new(Term::new(number, Slot(0), Arc::default(), *setup))),
             acknowledged: Vec::new(),
             trim: Slot(0),
+            fenced: BTreeSet::new(),
             past: History::default(),
             restores_left: setup.size.restores,
             wipes_left: setup.size.wipes,
@@ -123,6 +129,7 @@ impl World {
             repairs_left: setup.size.repairs,
             trims_left: setup.size.trims,
             steps_left: setup.size.steps,
+            namings_left: setup.size.namings,
         };
         if !setup.size.cold {
             let founders = Set::of(setup.honest()).less(Set::of(setup.spares()));
@@ -171,6 +178,8 @@ impl World {
             for by in [Standbys::Any, Standbys::Remote] {
                 steps.extend(term.may_back_up(by).then_some(Step::BackUp(keeper, by)));
             }
+            let may_name = self.namings_left > 0 && term.leader().is_established();
+            steps.extend(may_name.then_some(Step::NameWitnesses(keeper)));
             if setup.has_moves() {
                 self.offer_changes(keeper, setup, &history, steps);
             } else {
@@ -232,6 +241,10 @@ impl World {
             Step::Write(keeper) => self.term(keeper).write(),
             Step::Reconfigure(keeper, spares, trouble) => {
                 self.reconfigure(keeper, spares, trouble)?
+            }
+            Step::NameWitnesses(keeper) => {
+                self.namings_left -= 1;
+                self.term(keeper).name_witnesses()?;
             }
             Step::Learn(keeper, opening) => {
                 let known = self.history().0[opening].opening.clone();
@@ -308,6 +321,7 @@ impl World {
         }
         if let Some(keeper) = step.keeper() {
             self.term(keeper).settle_liars();
+            self.fenced.extend(self.terms[keeper].fenced());
         }
         self.acknowledge();
         if setup.has_moves() && !setup.is_coarse() {
@@ -610,6 +624,7 @@ impl Step {
             | Self::Backfill(keeper, _)
             | Self::Write(keeper)
             | Self::Reconfigure(keeper, ..)
+            | Self::NameWitnesses(keeper)
             | Self::Learn(keeper, _)
             | Self::Recover(keeper, ..)
             | Self::Hear(keeper, _)
@@ -640,8 +655,9 @@ impl Hash for World {
             self.repairs_left,
             self.trims_left,
             self.steps_left,
+            self.namings_left,
         ];
-        let log = (&self.acknowledged, self.trim, &self.past);
+        let log = (&self.acknowledged, self.trim, &self.past, &self.fenced);
         digest((digest_unordered(acceptors), terms, log, faults)).hash(hasher);
     }
 }

@@ -22,6 +22,7 @@ const FOUR: Size = Size {
     trims: 0,
     spares: 0,
     steps: 0,
+    namings: 0,
     liar_is: Role::Bystander,
     aided: false,
     cold: false,
@@ -324,6 +325,21 @@ fn a_candidate_that_keeps_its_membership_breaks_every_promise() {
 #[test]
 fn if_a_retired_acceptor_forgets_recovery_misses_a_slot() {
     assert_broken_in_depth(MOVE_WITH_A_LIAR, Rule::RetiredMemory, properties::RECOVERY);
+}
+
+#[test]
+fn a_candidate_fences_the_witnesses_in_use_despite_liars_old_disks_and_moves() {
+    let check = Check::new(Size { namings: 1, ..ONE_LIAR }, None).unwrap();
+    let check = check.only(|name| !properties::OF_OUTLOOK.contains(&name));
+    check.checker().threads(THREADS).spawn_dfs().join().assert_properties();
+    for size in [MOVE_OVER_THREE_TERMS, Size { restores: 3, ..MANY_MOVES }, TWO_LIARS] {
+        assert_safe_on_walks(Size { namings: 3, ..size }, 500);
+    }
+}
+
+#[test]
+fn if_witnesses_are_used_before_their_opening_is_established_a_candidate_misses_them() {
+    assert_broken(Size { namings: 1, ..ONE_LIAR }, Rule::EstablishedWitnesses, properties::FENCES);
 }
 
 #[test]

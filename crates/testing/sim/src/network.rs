@@ -31,6 +31,8 @@ pub struct Network {
     pub drops_appends: bool,
     pub entries_appended: usize,
     pub drops_releases: bool,
+    /// Other keepers' heartbeats do not reach this one.
+    pub deaf_to_heartbeats: Option<KeeperId>,
     /// These are sent no old values, and no fragments of them, so that their refills last.
     pub starved: Vec<KeeperId>,
     /// The largest page of values that any keeper has asked another for.
@@ -95,6 +97,7 @@ impl Network {
             drops_appends: false,
             entries_appended: 0,
             drops_releases: false,
+            deaf_to_heartbeats: None,
             starved: Vec::new(),
             asked_bytes_max: 0,
             accepts: BTreeMap::new(),
@@ -213,6 +216,11 @@ impl Context {
         {
             return;
         }
+        if let Packet::Message(_, to, Message::Heartbeat(_)) = packet
+            && self.network.deaf_to_heartbeats == Some(to)
+        {
+            return;
+        }
         if let Packet::Message(_, _, Message::AskValues(_, bytes, _)) = packet {
             self.network.asked_bytes_max = self.network.asked_bytes_max.max(bytes);
         }
@@ -254,6 +262,7 @@ impl Packet {
             Self::Request(_, _, Request::Probe(_) | Request::Confirm(..))
                 | Self::Reply(_, _, Reply::Probed(_) | Reply::Confirmed(..))
                 | Self::Message(_, _, Message::Heartbeat(_) | Message::Follow(_))
+                | Self::Message(_, _, Message::AskLease(_) | Message::Lease(..))
         )
     }
 
@@ -456,6 +465,15 @@ fn describe_message(message: &Message, f: &mut fmt::Formatter<'_>) -> fmt::Resul
         Message::Outcomes(_, outcomes) => write!(f, "{} outcomes", outcomes.len()),
         Message::AskReadIndex { .. } => write!(f, "asks for a read index"),
         Message::ReadIndex(point) => write!(f, "read index {}", point.committed),
+        Message::AskVoucher(ballot, ask) => write!(f, "asks whether {ballot} stands, #{ask}"),
+        Message::Voucher(voucher) => write!(f, "{voucher:?}"),
+        Message::UnconfirmedReadIndex(_, point, witnesses) => {
+            write!(f, "read index {}, if {witnesses:?} vouch", point.committed)
+        }
+        Message::AskLease((_, at)) => write!(f, "asks for a lease from {at:?}"),
+        Message::Lease(ballot, (_, at)) => write!(f, "lease of {ballot} from {at:?}"),
+        Message::Fence(ballot) => write!(f, "fence below {ballot}"),
+        Message::Fenced(ballot, witness) => write!(f, "{witness} is fenced below {ballot}"),
         Message::AskValues(.., addresses) => write!(f, "asks for {addresses:?}"),
         Message::NeedValues(_, need) => write!(f, "needs {} values", need.len()),
         Message::NeededValues(_, values) => write!(f, "{} needed values", values.len()),

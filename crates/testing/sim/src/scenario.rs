@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use config::Tuning;
+use config::{ConfirmReads, Tuning};
 use paxos::{AcceptorId, ClusterId, KeeperId, Membership, Quorums, ShardId, Sharing};
 use rand::RngExt;
 
@@ -253,6 +253,7 @@ fn tuning(value_bytes_max: usize, dice: &mut Dice) -> Tuning {
         segment_bytes: dice.pick(&[600, 2000, 6000]),
         log_bytes_floor: dice.pick(&[0, 0, 20_000, 1 << 30]),
         log_to_live_ratio: dice.pick(&[2.0, 4.0]),
+        confirm_reads: dice.random_bool(0.2).then_some(ConfirmReads::Acceptors),
         history_bytes: Some(dice.pick(&[0, 1000])),
         history_age: Duration::from_secs(dice.pick(&[1, 3600])),
         ..Tuning::default()

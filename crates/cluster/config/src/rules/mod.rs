@@ -54,6 +54,9 @@ fn violations(layout: &Layout, quorums: Quorums, spelling: Spelling) -> Vec<Viol
     if layout.spread.is_some() && layout.partition_depth.is_some() {
         found.push(Violation::SpreadAndDepth);
     }
+    if layout.tuning.confirm_reads.is_some() && !crate::is_upgraded(layout.protocol) {
+        found.push(Violation::NeedsUpgrade("confirm_reads"));
+    }
     tables::shards_are_complete(layout, quorums, &mut found);
     found
 }

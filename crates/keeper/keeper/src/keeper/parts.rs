@@ -23,6 +23,7 @@ use crate::settings::Settings;
 use crate::spread::{Arrivals, RecentValues, Spreader};
 use crate::streak::Streak;
 use crate::term::Term;
+use crate::witness::Witnessing;
 
 pub struct Keeper {
     pub(super) settings: Settings,
@@ -36,6 +37,7 @@ pub struct Keeper {
     pub(super) arrivals: Arrivals,
     pub(super) refusals: Refusals,
     pub(super) reads: Reads,
+    pub(super) witness: Witnessing,
     pub(super) members: Members,
     pub(super) peers: Peers,
     pub(super) followers: Followers,

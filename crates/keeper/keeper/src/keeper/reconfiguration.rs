@@ -91,6 +91,7 @@ impl Keeper {
         if now >= self.members.step_at {
             self.members.step_at = now + self.settings.timing().heartbeat / 5;
             self.take_step(now);
+            self.name_witnesses_if_due(now);
         }
         let Some(leader) = self.term.as_ref().map(|term| term.leader()) else { return };
         if let Some(later) = leader.superseded_by().cloned() {

@@ -1,13 +1,17 @@
-//! Clients' [`Reads`], which wait for two things: a read index that the leader confirmed after
-//! they arrived, and this keeper's store reaching it. No clock decides either.
+//! Clients' [`Reads`], which wait for two things: a read index that was confirmed after they
+//! arrived, and this keeper's store reaching it.
+//!
+//! Both the acceptors and the [witnesses](paxos::witness) are asked to confirm it, and the first to
+//! do so counts.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use paxos::{Ballot, KeeperId};
+use paxos::witness::Vouchers;
+use paxos::{Ballot, Incarnation, KeeperId};
 
 use crate::log::Log;
-use crate::messages::{Message, ReadIndex, Refusal, RequestId};
+use crate::messages::{Message, ReadIndex, Refusal, RequestId, Voucher};
 use crate::outbox::{Outbox, Output};
 use crate::settings::Settings;
 
@@ -20,6 +24,9 @@ pub(crate) struct Reads {
     /// Starts at random, so that an answer meant for an earlier run matches no ask of this one.
     next_ask: u64,
     last_ask: Option<(Ballot, Duration)>,
+    vouchers: Vouchers,
+    /// The leader's latest read index, with the witnesses that must vouch for it.
+    unconfirmed: Option<(Ballot, ReadIndex, Vec<Incarnation>)>,
 }
 
 struct Read {
@@ -32,7 +39,13 @@ struct Read {
 
 impl Reads {
     pub fn new(random: u64) -> Self {
-        Self { waiting: VecDeque::new(), next_ask: random >> 1, last_ask: None }
+        Self {
+            waiting: VecDeque::new(),
+            next_ask: random >> 1,
+            last_ask: None,
+            vouchers: Vouchers::default(),
+            unconfirmed: None,
+        }
     }
 
     pub fn arrive(
@@ -57,6 +70,33 @@ impl Reads {
         }
     }
 
+    pub fn handle_voucher(&mut self, Voucher { witness, ballot, ask }: Voucher) {
+        if ask < self.next_ask {
+            self.vouchers.add(witness, ballot, ask);
+            self.count_vouchers();
+        }
+    }
+
+    pub fn handle_unconfirmed(
+        &mut self,
+        ballot: Ballot,
+        point: ReadIndex,
+        witnesses: Vec<Incarnation>,
+    ) {
+        if point.ask < self.next_ask {
+            self.unconfirmed = Some((ballot, point, witnesses));
+            self.count_vouchers();
+        }
+    }
+
+    fn count_vouchers(&mut self) {
+        if let Some((ballot, point, witnesses)) = &self.unconfirmed
+            && let Some(ask) = self.vouchers.confirmed(*ballot, witnesses, point.ask)
+        {
+            self.handle_read_index(ReadIndex { ask, ..*point });
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty()
     }
@@ -78,6 +118,7 @@ impl Reads {
     pub fn poll(
         &mut self,
         leader: Option<(KeeperId, Ballot)>,
+        has_witnesses: bool,
         log: &Log,
         settings: &Settings,
         now: Duration,
@@ -100,6 +141,9 @@ impl Reads {
         let unanswered = self.last_ask.is_none_or(|(to, at)| to != ballot || now - at > patience);
         if newest.ask == self.next_ask || unanswered {
             out.send(leader, Message::AskReadIndex { ask: self.next_ask });
+            for witness in settings.keeper_ids().filter(|_| has_witnesses) {
+                out.send(witness, Message::AskVoucher(ballot, self.next_ask));
+            }
             self.next_ask += 1;
             self.last_ask = Some((ballot, now));
         }

@@ -26,6 +26,7 @@ mod runs;
 mod shortage;
 mod taken;
 mod value_rebuilder;
+mod witnesses;
 mod write_queue;
 
 use std::time::{Duration, SystemTime};
@@ -73,6 +74,8 @@ pub(crate) struct Term {
     held_back: Vec<(AcceptorId, Request)>,
     /// The keepers' incarnations, and the first round after they were heard of until that is confirmed.
     keepers: (Vec<Option<u64>>, Option<Round>),
+    /// When it may next ask for fences.
+    fence_at: Duration,
     slot_times: SlotTimes,
 }
 
@@ -127,6 +130,7 @@ impl Term {
             backups: None,
             held_back: Vec::new(),
             keepers: Default::default(),
+            fence_at: now,
             slot_times: SlotTimes::new(settings.shard.0),
         }
     }
@@ -346,6 +350,7 @@ impl Term {
         wall_clock: SystemTime,
         cx: &mut Context,
     ) {
+        self.ask_for_fences(cx);
         self.recover(cx);
         cx.log.commit(self.leader.committed());
         if matches!(self.stage, Stage::Establishing) && self.leader.is_established() {
@@ -503,6 +508,7 @@ impl Term {
                 *stuck = Some((shortfall, since));
                 copy_fetcher.ask(true, &self.leader, cx);
             }
+            Recovery::Fencing => {}
             Recovery::StartOver(trim) => cx.out.push(Output::StartOver(trim)),
             Recovery::Done => {
                 self.leader.learn_commit(cx.log.end_of_trimming(self.leader.chain().start(), end));

@@ -1,9 +1,10 @@
-//! The leader's side of a read: note the commit point, then make sure it still leads.
+//! The leader's side of a read: note the commit point, then make sure it still leads. A witness's
+//! lease is confirmed in the same way.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use paxos::{KeeperId, Leader, Round};
+use paxos::{Incarnation, KeeperId, Leader, Round};
 
 use super::context::Context;
 use super::replicator::NewShares;
@@ -13,6 +14,8 @@ use crate::messages::{Message, ReadIndex};
 pub(super) struct ReadIndexQueue {
     /// Oldest first.
     asks: VecDeque<Ask>,
+    /// Oldest first. They begin no round, but wait for the next.
+    lease_asks: VecDeque<(KeeperId, (Incarnation, Duration), Round)>,
     round_begun_at: Duration,
 }
 
@@ -28,19 +31,28 @@ const ASKS_MAX: usize = 20_000;
 
 impl ReadIndexQueue {
     pub fn ask(&mut self, from: KeeperId, ask: u64, leader: &Leader) {
-        let committed = leader.committed();
-        let point = ReadIndex { ask, committed, previous: leader.chain().previous(committed) };
+        let point = read_index(ask, leader);
         if self.asks.len() >= ASKS_MAX {
             self.asks.pop_front();
         }
         self.asks.push_back(Ask { from, point, round: leader.next_round() });
     }
 
+    pub fn ask_lease(&mut self, from: KeeperId, ask: (Incarnation, Duration), leader: &Leader) {
+        if self.lease_asks.len() >= ASKS_MAX {
+            self.lease_asks.pop_front();
+        }
+        self.lease_asks.push_back((from, ask, leader.next_round()));
+    }
+
     pub fn poll(&mut self, leader: &mut Leader, new_shares: NewShares, cx: &mut Context) {
-        if self.asks.is_empty() {
+        if self.asks.is_empty() && self.lease_asks.is_empty() {
             return;
         }
         let confirmed = leader.confirmed_round();
+        while let Some((witness, ask, _)) = self.lease_asks.pop_front_if(|it| it.2 <= confirmed) {
+            cx.out.send(witness, Message::Lease(leader.ballot(), ask));
+        }
         let ready = self.asks.partition_point(|ask| ask.round <= confirmed);
         // The answer to a keeper's latest ask serves its earlier ones too.
         for keeper in cx.settings.keeper_ids() {
@@ -65,4 +77,9 @@ impl ReadIndexQueue {
             leader.begin_round(cx.now);
         }
     }
+}
+
+pub(super) fn read_index(ask: u64, leader: &Leader) -> ReadIndex {
+    let committed = leader.committed();
+    ReadIndex { ask, committed, previous: leader.chain().previous(committed) }
 }

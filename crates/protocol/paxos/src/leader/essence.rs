@@ -19,6 +19,9 @@ impl Leader {
             membership,
             phase,
             lives,
+            // A search fences only as it opens, and the opening has the names.
+            fencing: _,
+            named: _,
             life: _,
             recovered_end,
             superseded_by,

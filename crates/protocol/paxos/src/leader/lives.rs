@@ -87,6 +87,10 @@ impl Lives {
         self.base
     }
 
+    pub fn has_witnesses(&self) -> bool {
+        self.shown.values().any(|it| !it.notes.opening().witnesses.keepers.is_empty())
+    }
+
     pub fn latest(&self) -> Rank {
         self.shown.values().map(|it| it.notes.opening().rank()).max().unwrap_or_default()
     }

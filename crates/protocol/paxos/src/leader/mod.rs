@@ -3,7 +3,8 @@
 //! This file keeps the sessions with the acceptors. `admission` decides who may vote,
 //! `recovery` finds what earlier leaders may have committed, `lives` keeps from it what was signed
 //! before the log last began, `replication` commits more,
-//! `values` looks after what outlives its slot, and `reconfiguration` changes the membership.
+//! `values` looks after what outlives its slot, `reconfiguration` changes the membership, and
+//! `witnesses` lets keepers confirm reads.
 
 mod admission;
 #[cfg(feature = "model")]
@@ -16,6 +17,7 @@ mod reconfiguration;
 mod recovery;
 mod replication;
 mod values;
+mod witnesses;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -27,6 +29,7 @@ use patience::{Patience, Wait};
 pub use recovery::{Recovery, Shortfall};
 
 use crate::messages::{Confirm, Prepare, Promise};
+use crate::witness::{Fencing, Witnesses};
 use crate::{
     AcceptorId, AcceptorSet, Ballot, Chain, Life, Opening, Quorums, Reply, Request, Round,
 };
@@ -56,6 +59,9 @@ pub struct Leader {
     phase: Phase,
     /// Of use during recovery.
     lives: Lives,
+    fencing: Fencing,
+    /// Those of its latest opening.
+    named: Witnesses,
     /// Set when recovery ends.
     life: Life,
     /// What the keeper had committed, then what this term recovered, then what it proposed.
@@ -158,6 +164,8 @@ impl Leader {
             signer,
             phase: Phase::Recovering(recovery::Notes::new(committed.start())),
             lives: Lives::new(known, &committed),
+            fencing: Fencing::default(),
+            named: Witnesses::default(),
             life: Life::default(),
             membership: known.membership.clone(),
             recovered_end: Slot::default(),
@@ -247,7 +255,8 @@ impl Leader {
                 }
             }
             Reply::Accepted { session, version, matched, gap, secured, veterans } => {
-                let is_current = version == self.membership.version;
+                let is_current =
+                    self.opening().is_some_and(|it| it.unverified().rank().1 == version);
                 let matched = matched.min(self.chain.end());
                 if let Some(link) = self.heard(from, session, now)
                     && let Some(inflights) = &mut link.inflights

@@ -42,7 +42,16 @@ impl Leader {
             let attempt = self.peers.iter().map(|peer| peer.attempt).max().unwrap_or(0) + 1;
             self.peers[id.index()] = Peer { attempt, ..Peer::default() };
         }
+        // A keeper that is no witness could lead, and leave all the witnesses vouching for this term.
+        if !self.membership.places().map(|it| &it.1.name).eq(next.places().map(|it| &it.1.name)) {
+            self.named.keepers.clear();
+        }
         self.membership = next;
+        self.reopen(now);
+    }
+
+    /// Signs the term's next opening, and sends it. Votes count again once their acceptor has it.
+    pub(super) fn reopen(&mut self, now: Duration) {
         self.open();
         for id in self.quorums.positions() {
             self.peers[id.index()].link.iter_mut().for_each(|link| link.has_opening = false);
@@ -56,8 +65,8 @@ impl Leader {
     /// Signs an opening for the present membership and chain.
     pub(super) fn open(&mut self) {
         let (membership, recovered) = (self.membership.clone(), self.chain.clone());
-        let (ballot, life) = (self.ballot(), self.life);
-        let opening = self.signer.sign(Opening { ballot, life, membership, recovered });
+        let (ballot, life, witnesses) = (self.ballot(), self.life, self.named.clone());
+        let opening = self.signer.sign(Opening { ballot, life, membership, recovered, witnesses });
         self.phase = Phase::Replicating { opening, is_established: false };
     }
 }

@@ -34,6 +34,8 @@ pub enum Recovery {
     /// Shares have been asked for. A liar may never send its own.
     Fetching,
     Wait(Shortfall),
+    /// The log is recovered, but the last leader's witnesses may still confirm reads. This ends by itself.
+    Fencing,
     /// A keeper has trimmed slots that this one lacks. It has missed deletes, so it must begin
     /// again, empty, at this slot.
     StartOver(Slot),
@@ -98,6 +100,9 @@ impl Leader {
         // Those slots need no new vote, so a whole log can be rebuilt in bounded memory.
         self.committed = self.committed.max(notes.committed.min(self.chain.end()));
         self.fetch(now);
+        if self.evidence().is_some() {
+            self.fencing.elect(now);
+        }
         let Some(notes) = self.evidence() else {
             return Recovery::Wait(Shortfall::Promises);
         };
@@ -121,6 +126,9 @@ impl Leader {
                 }
                 Verdict::Free if slot < self.known_committed() => {
                     return Recovery::Wait(Shortfall::Shares(slot));
+                }
+                _ if !self.fencing.may_open(&notes.opening.witnesses, now) => {
+                    return Recovery::Fencing;
                 }
                 Verdict::Free | Verdict::Short { .. } => {
                     self.finish_recovery(notes.trim, self.most_secured(notes).firm_end, now);

@@ -343,6 +343,7 @@ impl Keeper {
                 *self = Self { diary: std::mem::take(&mut self.diary), ..restarted };
                 return false;
             }
+            Recovery::Fencing => "waits for the last witnesses".into(),
             Recovery::Fetching => "waits for shares".into(),
             Recovery::Wait(Shortfall::Promises) => match self.leader.superseded_by() {
                 Some(later) => {

@@ -7,6 +7,7 @@
 //! An acceptor is named here by its machine. Only the leader knows it by its position.
 
 mod reconfiguration;
+mod witnesses;
 
 use std::hash::Hash;
 use std::sync::Arc;
@@ -56,6 +57,7 @@ pub struct Term {
     /// The machines that had left when its phase 1 began.
     departed: Set,
     has_leaked: bool,
+    fenced: Vec<Incarnation>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -89,6 +91,7 @@ impl Term {
             has_misjudged: false,
             departed: Set::default(),
             has_leaked: false,
+            fenced: Vec::new(),
         }
     }
 
@@ -358,6 +361,7 @@ impl Term {
             match self.leader.recover(1, NOW) {
                 Recovery::Rebuild(slots) => self.rebuild(&slots[0]),
                 Recovery::Wait(_) | Recovery::Fetching => return,
+                Recovery::Fencing => self.fence(),
                 Recovery::StartOver(trim) => {
                     *self = Self::new(self.leader.ballot().number, trim, self.known(), self.setup);
                 }
@@ -440,7 +444,8 @@ impl Term {
                 self.promise_as(liar, Signed::default(), Signed::default(), Slot(0));
             }
             let session = self.lines[liar.index()].session.expect("it has promised");
-            let (version, matched) = (self.leader.membership().version, Slot::LIMIT);
+            let (version, matched) =
+                (self.leader.opening().map_or(0, |it| it.unverified().rank().1), Slot::LIMIT);
             let (gap, secured, veterans) =
                 (Default::default(), Secured::firmly(matched), AcceptorSet::ALL);
             self.hear(liar, Reply::Accepted { session, version, matched, gap, secured, veterans });

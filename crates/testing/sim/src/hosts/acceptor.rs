@@ -658,7 +658,8 @@ impl AcceptorHost {
         let mut recovered = Chain::empty_at(Slot(number % 3 * 100));
         recovered.push(&Tag { slot: recovered.end(), ..Tag::default() });
         let ballot = Ballot { number, nonce: u64::MAX };
-        let opening = Opening { ballot, life: ballot.life(), membership, recovered };
+        let opening =
+            Opening { ballot, life: ballot.life(), membership, recovered, ..Opening::default() };
         Some(TestKey(CLUSTER.0).signer(cx.scenario.shard).sign(opening))
     }
 

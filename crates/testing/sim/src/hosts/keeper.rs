@@ -28,6 +28,8 @@ const SLOW_STEP_BYTES: u64 = 16 << 10;
 
 pub struct KeeperHost {
     pub id: KeeperId,
+    /// Another machine's, if it runs from a copy of that one's bundle. Only acceptors hear such a twin.
+    pub name: KeeperId,
     pub machine: Machine,
     /// When a client that called here last got a write, and a read, through: the time of the call.
     pub served: [Duration; 2],
@@ -90,6 +92,7 @@ impl KeeperHost {
     pub fn new(id: KeeperId, cx: &mut Context) -> Self {
         Self {
             id,
+            name: id,
             machine: Machine::new(Node::Keeper(id), cx),
             served: [Duration::ZERO; 2],
             longest_wait: Duration::ZERO,
@@ -122,7 +125,7 @@ impl KeeperHost {
                 .for_each(|it| self.deliver(Input::Learn(it.into()), cx));
         }
         let bootstrap = cx.pool.bootstrap(self.id, self.shown.as_ref());
-        if node.is_in(bootstrap.membership()) {
+        if Node::Keeper(self.name).is_in(bootstrap.membership()) {
             self.open(bootstrap, cx);
         } else if cx.pool.may_erase(self.id)
             && self.machine.disk.list().is_ok_and(|it| !it.is_empty())
@@ -342,7 +345,7 @@ impl KeeperHost {
     fn run(&mut self, bootstrap: Bootstrap, folder: Folder, store: Store, cx: &mut Context) {
         let scenario = &cx.scenario;
         let (name, membership) =
-            (Node::Keeper(self.id).to_string(), bootstrap.membership().clone());
+            (Node::Keeper(self.name).to_string(), bootstrap.membership().clone());
         let place = membership.place_of(&name).expect("the caller has checked");
         let settings = Settings {
             name,
@@ -436,6 +439,7 @@ impl KeeperHost {
     fn poll(&mut self, cx: &mut Context) {
         let mut process = self.process.take().expect("only a live keeper is polled");
         let now = self.machine.clock.read(cx.now);
+        let former = process.keeper.opening().map(|it| it.unverified().rank());
         for input in process.inbox.drain(..) {
             if let Input::Write(request_id, _) | Input::Read(request_id) = &input {
                 let waiting = process.waiting.get_mut(request_id).expect("its client waits");
@@ -445,12 +449,18 @@ impl KeeperHost {
         }
         let outputs = process.keeper.poll(now, self.machine.clock.wall + cx.now);
         self.overhear(&mut process, &outputs, now, cx);
+        for output in &outputs {
+            if let Output::ToKeeper(_, Message::UnconfirmedReadIndex(_, _, witnesses)) = output {
+                cx.oracle.votes.check_witnesses(former.unwrap_or_default(), witnesses);
+            }
+        }
 
         for output in outputs {
             match output {
                 Output::Membership(membership) => {
                     process.membership = membership;
-                    if process.membership.keeper(process.place).map(keeper_machine) != Some(self.id)
+                    if process.membership.keeper(process.place).map(keeper_machine)
+                        != Some(self.name)
                     {
                         tracing::info!("a keeper gave up its place");
                         self.shown = process.keeper.opening().cloned();
@@ -571,7 +581,7 @@ impl KeeperHost {
 
     /// Passes on what the configuration in the store wants.
     fn follow_store(&self, process: &mut Process, now: Duration, cx: &mut Context) {
-        if cx.pool.configurations.len() == 1 || now < process.desire_at {
+        if now < process.desire_at {
             return;
         }
         process.desire_at = now + cx.scenario.timeout() / 28;
@@ -580,9 +590,10 @@ impl KeeperHost {
         if process.configuration != version && is_whole && snapshot.configuration().is_ok() {
             process.configuration = version;
         }
-        if let Some(version) =
-            version.filter(|_| process.configuration == version).map(|it| it as usize)
-        {
+        // No administrator commits the first.
+        let is_read = if version.is_some() { process.configuration == version } else { is_whole };
+        if is_read {
+            let version = version.unwrap_or_default() as usize;
             let directory = cx.pool.directory(Node::Keeper(self.id));
             directory.configuration = directory.configuration.max(version);
             cx.oracle.memberships.applied = cx.oracle.memberships.applied.max(version);

@@ -184,6 +184,12 @@ impl Clock {
         self.jumped += by;
     }
 
+    /// Its reading stays as it is.
+    #[cfg(test)]
+    pub fn set_rate(&mut self, rate: u32, now: Duration) {
+        (self.jumped, self.started, self.rate) = (self.read(now), now, rate);
+    }
+
     fn read(&self, now: Duration) -> Duration {
         (now - self.started) * self.rate / 1000 + self.jumped
     }

@@ -99,6 +99,8 @@ impl Memberships {
         if self.signed.contains_key(&rank) {
             return;
         }
+        let witnesses = opening.witnesses.keepers.len();
+        assert!([0, next.places().count()].contains(&witnesses), "P2: a keeper is no witness");
         let floor = *self.applied_before.entry(ballot).or_insert(self.applied);
         let last = self.signed.range(Rank(ballot, 0)..rank).next_back().map(|(_, it)| it);
         if let Some(last) = last {
@@ -146,7 +148,8 @@ impl Memberships {
         to: AcceptorId,
         dealings: impl Iterator<Item = (Slot, DealingId)>,
     ) {
-        let mut current = self.signed.range(Rank(ballot, since)..=Rank(ballot, u64::MAX));
+        let term = self.signed.range(Rank(ballot, since)..=Rank(ballot, u64::MAX));
+        let mut current = term.filter(|(_, it)| it.version >= since);
         let (member, received) = &mut self.received[to.index()];
         let is_listed = current.any(|(_, it)| it.positions().any(|(_, it)| it == member));
         for (slot, dealing) in dealings {

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use paxos::messages::Accept;
 use paxos::{AcceptorId, Ballot, Chain, DealingId, HardState, Opening, Quorums, Reply, Slot};
-use paxos::{Rank, Secured, Tag, Watermarks};
+use paxos::{Incarnation, Rank, Secured, Tag, Watermarks};
 
 use super::memberships::voters;
 use crate::context::acceptor_machine;
@@ -152,6 +152,14 @@ impl Votes {
         term.proposed.resize(chain.end().0 as usize, ballot.dealing());
         term.steps.insert(version, Step { opening: opening.clone(), matched: BTreeMap::new() });
         true
+    }
+
+    /// A leader relies on `witnesses`. `rank` is that of the last opening that it has signed.
+    pub fn check_witnesses(&self, rank: Rank, witnesses: &[Incarnation]) {
+        tracing::info!("keepers were asked to confirm a read");
+        let opening = &self.step(rank).opening;
+        assert!(opening.witnesses.keepers == witnesses, "P2: {rank:?} has other witnesses");
+        self.check_established(rank);
     }
 
     /// A quorum under this opening must have taken it, and every slot that it lists.

@@ -125,6 +125,7 @@ impl World {
             5 | 6 => (0, 1),
             _ => (1, 0),
         };
+        next.keepers_confirm_reads = dice.random_bool(0.8);
         // The first numbers move most often, so that they also move back.
         let any = dice.random_range(0..n);
         for index in (dice.pick(&[0, any])..).take(acceptors).map(|index| index % n) {

@@ -7,6 +7,7 @@ mod gossip;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use config::ConfirmReads;
 use keeper::Bootstrap;
 use membership::Desired;
 use paxos::{KeeperId, Membership, Opening, Rank, Signed};
@@ -36,7 +37,9 @@ impl Pool {
     pub fn new(scenario: &Scenario) -> Self {
         let Membership { acceptors, keepers, .. } = scenario.founders();
         let keepers = keepers.into_iter().flatten().collect();
-        let configurations = vec![Desired { version: 0, acceptors, keepers, site_key: None }];
+        let keepers_confirm_reads = scenario.tuning.confirm_reads != Some(ConfirmReads::Acceptors);
+        let configurations =
+            vec![Desired { version: 0, acceptors, keepers, site_key: None, keepers_confirm_reads }];
         Self { configurations, directories: BTreeMap::new(), deaf_until: BTreeMap::new() }
     }
 

@@ -833,11 +833,11 @@ impl Story {
 
     fn fill_disk_as_a_put_arrives(&mut self, keeper: usize) {
         self.send(Operation::Put { key: 1, bytes: RECORD_BYTES });
-        let has_arrived = (0..10_000).any(|_| {
-            self.wait(MS / 100);
-            self.world.keepers[keeper].usage().is_some_and(|it| it.unwritten_bytes > 0)
-        });
-        assert!(has_arrived);
+        let deadline = self.world.cx.now + 100 * MS;
+        while self.world.keepers[keeper].usage().is_none_or(|it| it.unwritten_bytes == 0) {
+            assert!(self.world.cx.now < deadline, "the put has not arrived");
+            self.world.step();
+        }
         self.world.keepers[keeper].machine.disk.set_capacity(0);
     }
 

@@ -29,6 +29,8 @@ mod operator;
 #[cfg(test)]
 mod ranking;
 #[cfg(test)]
+mod reads;
+#[cfg(test)]
 mod resending;
 #[cfg(test)]
 mod scripts;

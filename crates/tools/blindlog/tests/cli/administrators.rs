@@ -69,6 +69,7 @@ fn a_change_needs_a_quorum_and_one_keeper() {
     write(&site, edited.clone());
     let three = ["acceptor-1", "acceptor-2", "acceptor-3"];
     site.signal(&three, Signal::STOP);
+    std::thread::sleep(paxos::witness::LEASE);
     let outcomes = ["apply", "replace --node acceptor-1 --old-is-dead"]
         .map(|words| site.run(&format!("{words} --timeout 1s")));
     site.signal(&three, Signal::CONT);

@@ -102,7 +102,13 @@ fn show_a_true_later_term_and_no_share(it: &mut Forgery) {
 fn show_an_earlier_life(it: &mut Forgery) {
     let (ballot, recovered) = (Ballot { number: 999, nonce: 1 }, Chain::default());
     let membership = it.hard_state.opening.unverified().membership.clone();
-    let opening = it.keepers.sign(Opening { ballot, life: ballot.life(), membership, recovered });
+    let opening = it.keepers.sign(Opening {
+        ballot,
+        life: ballot.life(),
+        membership,
+        recovered,
+        ..Opening::default()
+    });
     it.hard_state = HardState { opening, ..HardState::default() };
     (it.watermarks, it.shares, it.fragments) = Default::default();
 }

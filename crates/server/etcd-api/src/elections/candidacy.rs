@@ -29,7 +29,9 @@ use trail::{Action, Witness};
 use super::{
     Election, Found, by_age, candidates, created_at, delete, guard, is_passing, operations, txn,
 };
+use crate::connection::Connection;
 use crate::errors;
+use crate::rights::Need;
 
 /// For a candidate that names no lease, as in etcd.
 const DEFAULT_TTL: i64 = 60;
@@ -242,9 +244,14 @@ impl Candidacy {
                 found.record(0).is_some_and(|it| it.create_revision == *create_revision);
             if let Some(ahead) = found.record(1).filter(|_| succeeded) {
                 (place.is_ours, has_waited) = (true, true);
-                let change =
-                    election.await_change((ahead.key.clone(), Bytes::new()), found.revision);
-                tokio::select! { change = change => change?, () = caller.closed() => break }
+                let Connection { api, caller: client, .. } = &*election.connection;
+                let request = records::Request::Txn(look.clone());
+                tokio::select! {
+                    change = election.await_change(&ahead.key, found.revision) => change?,
+                    change = election.await_change(key, found.revision) => change?,
+                    () = api.gate.until_denied(client, Need::Request(&request)) => {}
+                    () = caller.closed() => break,
+                }
             } else if has_waited
                 && succeeded
                 && !election.persist(|| election.may_hold(key, *lease), caller.closed()).await?

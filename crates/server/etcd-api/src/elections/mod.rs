@@ -10,7 +10,7 @@ mod rounds;
 
 use std::future::pending;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,7 +21,7 @@ use etcd_proto::response_op::Response;
 use etcd_proto::*;
 use prost::Message;
 use records::{Rejection, RequestId};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::{Code, Status};
 use trail::{Action, Ending, Keys, Outcome, Touch, Witness};
 
@@ -35,6 +35,8 @@ use crate::{audit, errors};
 
 /// A keeper that is cut off hears no news, so it asks again this often.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// Waiters ask at multiples of this, so that they share a read index however many they are.
+const CHECK_GRID: Duration = Duration::from_millis(100);
 /// Between the tries of a step that cannot be served for now.
 const PAUSE: Duration = Duration::from_millis(250);
 
@@ -191,16 +193,27 @@ impl Election {
         )
     }
 
-    /// Returns when the range may have changed since `revision`.
-    async fn await_change(&self, range: (Bytes, Bytes), revision: i64) -> Result<(), Status> {
+    /// Returns when `key` may have changed since `revision`, or this keeper cannot tell. It reads nothing.
+    async fn await_change(&self, key: &Bytes, mut revision: i64) -> Result<(), Status> {
+        while let Some(quiet_until) = self.wait((key.clone(), Bytes::new()), revision).await? {
+            revision = revision.max(quiet_until);
+        }
+        Ok(())
+    }
+
+    /// Returns `None` as soon as the range may have changed since `revision`. Otherwise it soon returns
+    /// a revision up to which it has not.
+    async fn wait(&self, range: (Bytes, Bytes), revision: i64) -> Result<Option<i64>, Status> {
         let (source, watch) = self.watch(range, revision);
         let waiting = async {
-            if source.wait(&watch, PATIENCE, pending()).await.is_err() {
+            let lull = source.wait(&watch, PATIENCE, pending()).await;
+            if lull.is_err() {
                 sleep(PAUSE).await;
             }
+            lull.ok().filter(|it| !it.has_news).map(|it| it.quiet_until)
         };
         tokio::select! {
-            () = waiting => Ok(()),
+            quiet_until = waiting => Ok(quiet_until),
             () = source.api.until_closing() => Err(errors::not_begun()),
             () = self.connection.keepalive.until_making_way() => Err(errors::not_begun()),
         }
@@ -210,7 +223,7 @@ impl Election {
     async fn until_cut_off(&self, key: &[u8]) {
         let (source, watch) = self.watch((Bytes::copy_from_slice(key), Bytes::new()), 0);
         loop {
-            sleep(PATIENCE).await;
+            sleep_until(next_check()).await;
             let answered = async {
                 while source.confirm_rights().await.is_err() {
                     sleep(PAUSE).await;
@@ -319,6 +332,12 @@ impl Found {
             _ => None,
         }
     }
+}
+
+fn next_check() -> Instant {
+    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+    let steps = (ORIGIN.elapsed() + PATIENCE).div_duration_f64(CHECK_GRID);
+    *ORIGIN + CHECK_GRID.mul_f64(steps.floor())
 }
 
 fn is_passing(error: &Status) -> bool {

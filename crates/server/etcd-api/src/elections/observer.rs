@@ -66,7 +66,7 @@ impl Observer<'_> {
     /// Each leader's record with the revision from which it led. There may be none.
     async fn next_news(&mut self) -> Result<Vec<(KeyValue, i64)>, Status> {
         let (election, mut news) = (self.election, Vec::new());
-        election.await_change(candidates(&self.name), self.revision).await?;
+        election.wait(candidates(&self.name), self.revision).await?;
         let page = election.persist(|| self.next_page(), pending()).await?;
         // This also checks the rights to the page.
         let present = election.persist(|| election.leader(&self.name, 0), pending()).await?;

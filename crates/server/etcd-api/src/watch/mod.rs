@@ -16,6 +16,7 @@
 //! The watches that a change of rights denies end together, in the order of their ids. So neither
 //! the time nor the order tells which of them had news.
 
+mod backlog;
 mod library;
 mod parcel;
 mod proxy;
@@ -33,7 +34,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use etcd_proto::watch_create_request::FilterType;
 use etcd_proto::watch_request::RequestUnion::{CancelRequest, CreateRequest, ProgressRequest};
-use etcd_proto::{WatchCreateRequest, WatchRequest, WatchResponse};
+use etcd_proto::{ResponseHeader, WatchCreateRequest, WatchRequest, WatchResponse};
 use futures_util::FutureExt;
 use h2::RecvStream;
 use http::header::USER_AGENT;
@@ -58,6 +59,7 @@ use crate::pool::{Grant, Pool, Room};
 use crate::receipt::Receipt;
 use crate::remote::TELLING_INTERVAL;
 use crate::rights::Need;
+use backlog::Backlog;
 pub use library::{GATEWAY_AGENT, Library};
 use parcel::{Parcel, Parcels};
 pub use proxy::Proxies;
@@ -139,6 +141,7 @@ struct Watches {
     /// When each shard was last found to be stuck, so that further watches need not wait as long.
     stuck_at: HashMap<ShardId, Instant>,
     resumption: Resumption,
+    backlog: Backlog,
     /// Has a task if this call has the proxy's probe.
     probe: JoinSet<()>,
     /// It tells the number of shards, so a call that began denied gets it only once a watch is allowed.
@@ -259,6 +262,7 @@ pub async fn serve(
         next_id: library.first_watch_id(),
         stuck_at: HashMap::new(),
         resumption: Resumption::default(),
+        backlog: Backlog::default(),
         probe: JoinSet::new(),
         shard_error,
     };
@@ -370,6 +374,7 @@ impl Watches {
     }
 
     async fn obey(&mut self, request: Bytes, requests: &mut Requests) -> Result<(), Status> {
+        self.backlog.advance(requests).await;
         match grpc::decode::<WatchRequest>(request)?.request_union {
             Some(CreateRequest(watch)) => {
                 let room = self.call.connection.await_room_in_trail();
@@ -524,11 +529,21 @@ impl Watches {
         if self.stuck_at.get(&shard).is_some_and(|at| at.elapsed() < OUTAGE) {
             return Ok(None);
         }
+        // Only the shard knows whether a start is compacted, or a range has come to span shards.
+        let may_branch = self.call.connection.api.cluster.partitioning.has_branches();
+        let may_share = watch.start_revision == 0 && (watch.range_end.is_empty() || !may_branch);
+        if let Some(revision) = self.backlog.revision(shard).filter(|_| may_share) {
+            let header = Some(ResponseHeader { revision, ..Default::default() });
+            return Ok(Some(WatchResponse { header, ..Default::default() }));
+        }
         // Meanwhile no watch that waits for its shard may end the call.
         let (_served, asked_at) = (self.call.served.clone(), Instant::now());
         let source = self.call.source(shard);
         loop {
             if let Ok(begun) = source.begin(watch).await {
+                if !begun.canceled {
+                    self.backlog.note_confirmed(shard, revision(&begun));
+                }
                 return Ok(Some(begun));
             }
             if self.call.requires_leader || !source.another_shard_answers().await {

@@ -1,5 +1,5 @@
 //! A client that has lost its keeper asks for each watch again only once the last is created. If each
-//! waited for a confirmed read, a thousand would take 23 s across a WAN.
+//! waited for a confirmed read, a thousand would take 3 s, or 23 s while a keeper is away.
 //!
 //! So during such a [`Resumption`], `created` is sent at once, to the libraries for which it only
 //! repeats the start revision. The watch then makes its own read, side by side with the others,
@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 /// A call is resuming once it has had so many watches, and none from now on.
 const CONFIRMED_WATCHES_MIN: usize = 20;
-const REVISION_AGE_MAX: Duration = Duration::from_millis(250);
+pub const REVISION_AGE_MAX: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct Resumption {

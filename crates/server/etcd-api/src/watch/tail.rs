@@ -29,7 +29,7 @@ const CONFIRM_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a tail goes on after its last use.
 pub const LINGER: Duration = Duration::from_secs(10);
 /// It reads the log no more often than this. Each turn wakes threads, and the watches that it wakes
-/// ask for a read index, which takes four times as long across the WAN.
+/// ask for a read index, which takes about as long.
 const TURN_INTERVAL: Duration = Duration::from_millis(5);
 const READ_BYTES: usize = 4 << 20;
 

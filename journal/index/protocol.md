@@ -28,3 +28,4 @@
 - [fifth-holder-and-stalls](../fifth-holder-and-stalls.md): a quicker second round, and a measure of stalls, which wait for two scripts that depend on luck.
 - [request-ids](../request-ids.md): 24 million remembered writes, with no lookup and no row for each.
 - [request-ids-and-clocks](../request-ids-and-clocks.md): no clock can have a UUIDv7 applied twice, and one wrong clock shuts nobody else out.
+- [keepers-confirm-reads](../keepers-confirm-reads.md): a read waits for the other keepers, and not for five acceptors.

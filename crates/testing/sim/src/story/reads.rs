@@ -102,7 +102,7 @@ fn a_lease_that_arrives_late_has_run_out() {
     // The acceptors' last answers take longer than the twin does.
     let cut = Cut { until: story.world.cx.now + FENCE_WAIT + LEASE, holds: true };
     (1..=7).for_each(|id| story.world.cx.cut(acceptor(id), Node::Keeper(keepers[0]), cut));
-    story.wait(100 * MS);
+    story.wait(75 * MS);
     story.cut_from_acceptors(&keepers[1..]);
     let for_good = Cut { until: Duration::MAX, holds: false };
     (1..=7).for_each(|id| story.world.cx.cut(Node::Keeper(keepers[0]), acceptor(id), for_good));
@@ -195,10 +195,13 @@ impl Story {
         self.world.keepers[usize::from(heir.0)].deliver(order, &mut self.world.cx);
     }
 
-    /// It has the last standby's name, and reaches only the acceptors. It campaigns at once.
+    /// It has the last standby's name, and reaches only the acceptors, which are close to it. It campaigns at once.
     fn start_a_twin(&mut self, keepers: [KeeperId; 3]) {
         let twin = Node::Keeper(TWIN);
         self.world.kill(twin);
+        let cut = Cut { until: Duration::MAX, holds: false };
+        keepers.iter().for_each(|&it| self.world.cx.cut(twin, Node::Keeper(it), cut));
+        self.world.cx.network.uplinks.insert(twin, Uplink::default());
         *self.world.cx.pool.directory(twin) =
             self.world.cx.pool.directory(Node::Keeper(keepers[0])).clone();
         self.world.keepers[usize::from(TWIN.0)].name = keepers[2];

@@ -19,6 +19,7 @@
 - [executor-speed](../executor-speed.md): the one thread that every write passes through.
 - [field-arithmetic](../field-arithmetic.md): which library multiplies the shares.
 - [links](../links.md): injected delay, striping, streams that grow, and which congestion control.
+- [link-threads](../link-threads.md): links as state machines on `epoll` threads, acceptors that wake for the leader, and what a message costs.
 - [ten-machines](../ten-machines.md): speed, loss, power cuts and shards on separate machines, with format v9.
 - [grpc-server](../grpc-server.md): why gRPC is served straight on HTTP/2.
 - [one-connection](../one-connection.md): 2,048 calls in bounded memory, and imports that give way.

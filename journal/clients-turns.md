@@ -56,7 +56,9 @@ The old interval suited calls of 30 ms, and gathered almost nothing for reads of
 With 20,000 calls a second offered to a cluster on three cores, 37,000 failed because their connections had been sent GOAWAY. The answer to a ping lay unread behind the
 connection's own calls. The 750 ms are now counted in ticks, and a tick counts only if the connection is not waiting for our thread. In the same run, none then failed so.
 
-A client that is itself too slow to answer a ping still gets GOAWAY. TCP's count of packets out of order could tell it from a lossy link, but Linux 4.19 lacks that.
+With the generator on cores of its own, and 24,000 offered, 23,000 failed so before and none after.
+
+A client that is itself too slow to answer a ping still gets GOAWAY: in one later run, whose generator shared three busy cores, half of all calls failed so. TCP's count of packets out of order could tell it from a lossy link, but Linux 4.19 lacks that.
 
 ## Tried, or weighed, and not kept
 

@@ -23,7 +23,7 @@ Three runs of each build in turn:
 | 2,000/s, before | 70; 74; 73 | 39; 39; 38 | 53; 55; 53 | 162; 168; 164 | |
 | After | 16; 12; 17 | 29; 31; 34 | 9; 8; 9 | **54; 51; 60** | |
 
-**The budget is missed.**
+**The budget is missed.** On a load that we did not tune on, 9,000 writes a second over 200,000 records, one run each gave 56 and 44.
 
 ## Each change
 

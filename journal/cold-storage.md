@@ -46,6 +46,7 @@ So a move costs each acceptor about 3.5 µs a write: the file is read, written t
 - A compaction that meets a hung bucket waits 3 s, once, and under heavy load that acceptor's writer waits with it. A slow bucket slows cleaning, and so writers.
 - A refill is not held back to `hot_bytes`, only by the disk's room.
 - Google's and Azure's own interfaces are not built in. Nothing was run against a real cloud, or checked against the clouds' documents.
+- Tried once, with no test kept: `shamir`, `site-key add`, a backup and a restore.
 - Never tried with cold storage: a real full file system, real power cuts, `declare-lost`, `rebalance`, an interrupted `replace`, lying acceptors, and the secrecy audit's own reading of buckets.
 - The cluster simulator has no bucket. The faulty one is in `values/tests/cold.rs`, and the simulator has only the leader's side of an outage.
 - The first use of a bucket starts two threads. If the kernel refuses those, the node ends.

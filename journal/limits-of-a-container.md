@@ -14,7 +14,7 @@ Long-lived threads wait until the kernel grants them, and helpers' work is done 
 
 With 24 threads to spare and 300 readers, all three keepers stood at their limit of 66, answered 2,971 calls and failed none.
 
-**Left.** A limit that is too low even for the runtimes' first threads ends the start with tokio's panic. A process that is frozen for over 40 s may lose a pool's last thread, and would abort if another took its place at the limit just then.
+**Left.** A runtime that is refused its first threads ends the node with tokio's panic. Runtimes begin at the start, except that of a monitor port which was busy then. [A patch](attempts/await-room-for-a-runtime.patch) has a runtime wait for room first. It has not been tested. A process that is frozen for over 40 s may lose a pool's last thread, and would abort if another took its place at the limit just then.
 
 ## Memory
 

@@ -14,6 +14,8 @@ On a crowded machine (load near 100 on 32 cores, the cluster and the generator o
 | Acceptors confirm | 23.3 ms | 26.1 | 30.1 |
 | Keepers confirm | 5.0 ms | 10.4 | 17.4 |
 
+A later run, with `confirm_reads` turned off and on again by `apply`, had medians of 9.7, 29.0 and 6.0 ms. No quiet machine was used.
+
 The floor is the 2 ms between the sites. In the simulator, with acceptors 20 ms away, no read takes 6 ms, and a failover is within 10 ms of one without witnesses.
 
 It costs two small messages to each other keeper for each ask, and two for each lease every 50 ms. The acceptors' rounds are not spared, so one slow keeper costs a read no more than before.
@@ -44,11 +46,12 @@ The driver read its clock before it took in its mail. A pause between the two wo
 
 Both find the accepted exception. The second also finds a stale read if two standbys are cloned with their memory, which the threat model already forbids for the sake of keys.
 Three terms, two starts and two changes with stopped clocks were searched once: 34 million states, none stale. The same size with twins and a clone did not end in five minutes.
-The mutants are in `mutants/witnesses.toml`.
+The 13 mutants of `mutants/witnesses.toml` were built into one program behind a switch, and each was caught by the test that it names.
+The first twin stories missed two of them: the twin was so far from the acceptors that the leases ran out anyway, and it told the others of its term by gossip.
 
 **A wrong guess:** that witnesses by name would be unsafe after a restart. A restarted keeper has no lease, and gets none from a deposed leader. The random ids matter only against twins.
 
 ## Watches and waiters
 
-- Watches that had arrived together each took a read. Those from now on share one, if their requests were there before it began (`watch/backlog.rs`).
-- Each waiter for a lock sorted the queue every 2 s. It now sleeps on its own key, the one ahead and its rights. Its check for being cut off falls on a grid of 100 ms, so that waiters share that read.
+- Watches that had arrived together each took a read. Those from now on share one, if their requests were there before it began (`watch/backlog.rs`). 500 now take as long as 7 reads.
+- Each waiter for a lock sorted the queue every 2 s. It now sleeps on its own key, the one ahead and its rights. Its check for being cut off falls on a grid of 100 ms, so that waiters share that read. 2,000 idle waiters cost 0.05 cores.

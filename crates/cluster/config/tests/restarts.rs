@@ -61,8 +61,9 @@ fn the_manual_marks_exactly_the_settings_that_need_no_restart() {
     let mut checked = 0;
     for knob in knobs {
         for setting in knob.split('`').step_by(2) {
-            let edits = ["'17GiB'", "'17MiB'", "'2KiB'", "'9days'", "'9h'", "'9s'", "'9ms'", "7"]
-                .map(|it| format!("{setting} = {it}\n"));
+            let edits = ["'17GiB'", "'17MiB'", "'2KiB'", "'9days'", "'9h'", "'9s'", "'9ms'", "7"];
+            let edits = edits.into_iter().chain(["'acceptors'"]);
+            let edits = Vec::from_iter(edits.map(|it| format!("{setting} = {it}\n")));
             let edit = edits.iter().find(|it| with(TUNING, it).is_ok()).expect(setting);
             assert_eq!(of_tuning("", edit).is_empty(), knob.ends_with("† "), "{setting}");
             checked += 1;

@@ -11,7 +11,7 @@ Those are single runs at 1,500 writes a second, on four cores of a crowded machi
 
 ## Why it is not merged
 
-Two of the simulator's scripts fail with it. Both also fail without it, under other values of `STORY_SEED`, so any change to a keeper's timing can turn them red.
+The second script below fails with it, and the first did on an earlier base. The other 325 pass. Both also fail without it, under other values of `STORY_SEED`, so any change to a keeper's timing can turn them red.
 
 | script | failures in 40 seeds, without the patch | with it |
 |---|--:|--:|

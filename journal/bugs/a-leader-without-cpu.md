@@ -17,6 +17,8 @@ Leading may itself be what starves a machine. So only a leader that had kept pac
 
 ## What is still open
 
+[Since replaced](../health-of-keepers.md). This is how it stood in 0.3.0.
+
 Stops of under three ticks do not show, and the measured case had stops of 30 ms. A container's quota of CPU makes such stops out of the leader's own load, and not on its idle standbys.
 So counting them would move the lead between equal machines at every peak, unless there were a third kind of trial, which burns a standby's cores.
 `a_leader_that_is_starved_of_cpu_in_short_stops_is_replaced` is expected to fail.

@@ -37,7 +37,7 @@ use crate::outbox::{Outbox, Output};
 use crate::peers::Peers;
 use crate::pending::{Reads, Refusals, Writes};
 use crate::progress::Progress;
-use crate::ranking::{Limits, Probe, Relay, Scorer};
+use crate::ranking::{Health, Limits, Probe, Relay, Scorer};
 use crate::repair::{CatchUpRate, NeedFetcher, ValueFetcher, ValueServer};
 use crate::settings::Settings;
 use crate::spread::{Arrivals, Batch, Reach, RecentValues, Spreader};
@@ -138,6 +138,7 @@ impl Keeper {
             lost_acceptors: LostAcceptors::default(),
             limits,
             probe: Probe::new(limits, now),
+            health: Health::new(limits, now),
             scorer: Scorer::default(),
             score: Score { incarnation, ..Score::default() },
             relay: Relay::default(),
@@ -267,7 +268,7 @@ impl Keeper {
     /// Acts on the inputs so far. Call it again after more, or at [`Keeper::wake_at`]. Leases are
     /// timed by `now`, so read it after those inputs have arrived, from a clock that counts suspension.
     pub fn poll(&mut self, now: Duration, wall_clock: SystemTime) -> Vec<Output> {
-        self.out.wake_at = now + self.settings.timing().heartbeat / 2;
+        self.out.wake_at = self.health.run(now).min(now + self.settings.timing().heartbeat / 2);
         loop {
             self.advance(now, wall_clock);
             if self.out.loopback.is_empty() {
@@ -362,6 +363,10 @@ impl Keeper {
             }
             (Message::Lacks(handles), _) => {
                 self.recent_values.supply_keeper(from, handles, &mut self.out)
+            }
+            (Message::Delay(delay), _) => {
+                let leads = self.peers.last_heartbeat(from).is_some_and(|it| it.0.lead.is_some());
+                self.health.hear(from, delay, leads, now);
             }
             (Message::Late(at, bytes), _) => {
                 self.spreader.handle_late(at, bytes, &self.settings, now)

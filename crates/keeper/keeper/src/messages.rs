@@ -82,6 +82,16 @@ pub enum Message {
     /// A candidate asks the receiver to vouch for no earlier ballot than this.
     Fence(Ballot),
     Fenced(Ballot, Incarnation),
+    /// Sent at each heartbeat, unless it is zero.
+    Delay(Delay),
+}
+
+/// How long work has lately waited for a keeper's thread to run.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Delay {
+    pub mean: Duration,
+    /// The same without the worst few stalls.
+    pub recurring: Duration,
 }
 
 /// When it answered this ask, the witness had a lease from the ballot and no fence above it.
@@ -383,6 +393,7 @@ impl wire::Message for Message {
             Self::Heartbeat(_)
             | Self::Lacks(_)
             | Self::Late(..)
+            | Self::Delay(_)
             | Self::AskValues(..)
             | Self::NeedValues(..)
             | Self::Fed { .. }

@@ -141,7 +141,6 @@ impl Acceptor {
         &self.hard_state
     }
 
-    #[cfg(feature = "model")]
     pub fn watermarks(&self) -> Signed<Watermarks> {
         self.watermarks
     }
@@ -275,7 +274,7 @@ impl Acceptor {
         let knows_trim = confirm.watermarks.unverified().trim <= self.hard_state.span().start;
         // Without its opening, our slots may hold other dealings than the ones that it committed.
         if self.has_opening() && knows_trim {
-            self.learn(confirm.watermarks);
+            self.learn(self.usable(confirm.watermarks));
         }
         if confirm.healthy {
             self.leader_heard_at = now;
@@ -287,6 +286,7 @@ impl Acceptor {
 
     fn handle_accept(&mut self, mut accept: Accept) -> Effect {
         let lost = Effect::Send(Reply::Lost(self.session()));
+        accept.watermarks = self.usable(accept.watermarks);
         let Some(mut next) = self.hard_state_under(&accept) else { return lost };
         if !self.fits(&accept, &next) {
             if !self.disk.full {
@@ -331,8 +331,11 @@ impl Acceptor {
         }
         // The gap is filled from its start, and one that was sent early will be sent again.
         let gap = self.hard_state.gap.clone();
+        // So will one whose commit point we cannot store.
+        let (committed, watermarks) = (watermarks.unverified().committed, self.usable(watermarks));
         if slots.end > self.hard_state.span().start
             || slots.start > gap.start && gap.contains(&slots.start)
+            || watermarks.unverified().committed < committed
         {
             return self.acknowledge(Vec::new());
         }
@@ -351,7 +354,7 @@ impl Acceptor {
         }
         let mut writes = Vec::new();
         if self.hard_state.watermarks.unverified().committed < release.as_of {
-            writes.extend(self.save(self.hard_state_with(release.watermarks)));
+            writes.extend(self.save(self.hard_state_with(self.usable(release.watermarks))));
         }
         if self.hard_state.watermarks.unverified().committed >= release.as_of {
             writes.push(Write::Release(Box::new(release)));
@@ -482,6 +485,18 @@ impl Acceptor {
     /// Whether the opening is that of the promised ballot.
     fn has_opening(&self) -> bool {
         self.hard_state.opening.unverified().ballot == self.hard_state.promised()
+    }
+
+    /// The watermarks of the promised ballot to go by: those that are `offered`, or else our own.
+    ///
+    /// Ours may count us as a holder, and so secure more than later ones do. If both were stored, a
+    /// start could take only one, and would show less than we have acknowledged.
+    fn usable(&self, offered: Signed<Watermarks>) -> Signed<Watermarks> {
+        let (new, own) = (offered.unverified(), self.watermarks.unverified());
+        // Shares that come in the same request do not count: a crash could keep the watermarks alone.
+        let has_shares = self.has_opening() && new.secured.firm_end <= self.hard_state.end;
+        let takes_back = new.ballot == own.ballot && !new.cover(own);
+        if new.counts_receiver && !has_shares || takes_back { self.watermarks } else { offered }
     }
 
     fn learn(&mut self, watermarks: Signed<Watermarks>) {

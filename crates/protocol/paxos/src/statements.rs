@@ -39,6 +39,7 @@ pub struct Rank(pub Ballot, pub u64);
 
 /// How far the log had come under `ballot`. These only rise, so old ones are still true.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(into = "EncodedWatermarks", try_from = "EncodedWatermarks")]
 pub struct Watermarks {
     pub ballot: Ballot,
     /// Its opening's. They say nothing about another.
@@ -51,7 +52,17 @@ pub struct Watermarks {
     pub veterans: AcceptorSet,
     /// A slot commits only once its voters have stored that it is secured, so recovery may drop the rest.
     pub secured: Secured,
+    /// `secured` counts the receiver as a holder, so it may take these only if it has those shares.
+    /// See `leader/fifth_holder.rs`.
+    pub counts_receiver: bool,
 }
+
+/// `counts_receiver` is the top bit of `secured`, which no slot reaches. Without it, these are the
+/// bytes that earlier releases signed and stored.
+#[derive(Serialize, Deserialize)]
+struct EncodedWatermarks(Ballot, Life, Slot, Slot, AcceptorSet, u128);
+
+const COUNTS_RECEIVER: u128 = 1 << 127;
 
 impl Opening {
     pub fn rank(&self) -> Rank {
@@ -108,6 +119,24 @@ impl Watermarks {
     }
 }
 
+impl From<Watermarks> for EncodedWatermarks {
+    fn from(it: Watermarks) -> Self {
+        let secured = u128::from(it.secured) | (COUNTS_RECEIVER * u128::from(it.counts_receiver));
+        Self(it.ballot, it.life, it.committed, it.trim, it.veterans, secured)
+    }
+}
+
+impl TryFrom<EncodedWatermarks> for Watermarks {
+    type Error = &'static str;
+
+    fn try_from(encoded: EncodedWatermarks) -> Result<Self, Self::Error> {
+        let EncodedWatermarks(ballot, life, committed, trim, veterans, bits) = encoded;
+        let (secured, counts_receiver) =
+            ((bits & !COUNTS_RECEIVER).try_into()?, bits & COUNTS_RECEIVER != 0);
+        Ok(Self { ballot, life, committed, trim, veterans, secured, counts_receiver })
+    }
+}
+
 impl Statement for Ballot {
     const LABEL: &'static str = "blindlog ballot";
 }
@@ -141,6 +170,16 @@ pub(crate) mod tests {
                 assert_eq!(log.dealing(slot), opening.dealing(slot));
                 assert!(slot == Slot(0) || log.previous(slot) == opening.previous(slot));
             }
+        }
+    }
+
+    #[test]
+    fn watermarks_that_count_their_receiver_survive_encoding() {
+        for counts_receiver in [false, true] {
+            let secured = Secured { end: Slot::LIMIT, firm_end: Slot(0) };
+            let watermarks = Watermarks { secured, counts_receiver, ..Watermarks::default() };
+            let bytes = postcard::to_stdvec(&watermarks).unwrap();
+            assert_eq!(postcard::from_bytes(&bytes), Ok(watermarks));
         }
     }
 

@@ -40,6 +40,7 @@ pub mod properties {
     // These show that the search reaches the states where the rules matter.
     pub const RECOVERED: &str = "a leader commits a slot that it recovered";
     pub const LOCAL: &str = "a slot commits that no disk shows to be firmly secured";
+    pub const FIFTH: &str = "an acceptor stores that it is the fifth holder";
     pub const FREED: &str = "a share outlives a slot that was freed";
     pub const DECLARED: &str = "without copies, a leader waits until the operator helps";
     pub const READMITTED: &str = "a lost disk is admitted again";
@@ -227,8 +228,14 @@ impl Check {
     /// Only those that the size has the faults for.
     fn coverage(&self) -> Vec<Property<Self>> {
         let Size { liars, restores, trims, .. } = self.setup.size;
+        let fifth = (self.setup.size.unanswered > 0).then(|| {
+            Property::<Self>::sometimes(properties::FIFTH, |_, world| {
+                let mut acceptors = world.hosts.iter().map(|host| host.machine.acceptor());
+                acceptors.any(|it| it.hard_state().watermarks.unverified().counts_receiver)
+            })
+        });
         if self.setup.size.terms == 1 {
-            return Vec::new();
+            return Vec::from_iter(fifth);
         }
         let mut all = vec![
             Property::<Self>::sometimes(properties::RECOVERED, |_, world| {
@@ -243,6 +250,7 @@ impl Check {
                 check.outlook(world).has(Event::NeededDeclaration)
             }),
         ];
+        all.extend(fifth);
         all.extend((self.setup.size.local_terms > 0).then(|| {
             Property::<Self>::sometimes(properties::LOCAL, |_, world| {
                 let mut disks = world.hosts.iter().map(|host| host.machine.disk());

@@ -18,6 +18,8 @@ pub struct Machine {
     incarnation: Incarnation,
     acceptor: Acceptor,
     disk: Disk,
+    /// It answers an Accept that follows a share which it lacks, as it does while its disk is full.
+    is_full: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -66,6 +68,11 @@ impl Machine {
         *self = Self::boot(self.id, Incarnation(self.incarnation.0 + 1), disk, now);
     }
 
+    /// It lasts until the next restart or Prepare.
+    pub fn fill_disk(&mut self) {
+        self.is_full = true;
+    }
+
     pub fn rot(&mut self, slot: Slot) {
         self.disk.shares.get_mut(&slot).expect("a share to rot").rotten = true;
     }
@@ -73,7 +80,9 @@ impl Machine {
     /// Returns what was written, and the reply that then left.
     pub fn handle(&mut self, request: Request, now: Duration) -> (Vec<Write>, Option<Reply>) {
         let damaged = self.disk.rotten().map(|slot| slot..slot + 1).collect();
-        self.acceptor.set_disk_health(DiskHealth { damaged, ..DiskHealth::default() });
+        self.is_full &= !matches!(request, Request::Prepare(_));
+        let full = self.is_full;
+        self.acceptor.set_disk_health(DiskHealth { damaged, full, ..DiskHealth::default() });
         match self.acceptor.handle(request, now) {
             Effect::Send(reply) => (Vec::new(), Some(reply)),
             Effect::SyncThenSend { writes, reply } => {
@@ -131,7 +140,7 @@ impl Machine {
         let shares = shares.values().map(|Stored { tag, watermarks, rotten }| {
             (tag, rotten, Some(watermarks.unverified()).filter(is_news))
         });
-        (self.acceptor.essence(), hard_state, Vec::from_iter(shares), fragments)
+        (self.acceptor.essence(), hard_state, Vec::from_iter(shares), fragments, self.is_full)
     }
 
     /// The same, less the ballot that it has promised, which a higher one replaces.
@@ -169,7 +178,7 @@ impl Machine {
         let watermarks = disk.watermarks();
         let seat = Seat { cluster: ClusterId::default(), shard: ShardId::default(), number: id };
         let acceptor = Acceptor::new(seat, incarnation, disk.hard_state.clone(), watermarks, now);
-        Self { id, incarnation, acceptor, disk }
+        Self { id, incarnation, acceptor, disk, is_full: false }
     }
 }
 

@@ -55,6 +55,8 @@ pub enum Rule {
     StoredWatermarks,
     /// Without it, a leader calls every slot secured, though no standby has it.
     Securing,
+    /// Without it, an acceptor takes itself for the fifth holder, whether it has its share or not.
+    OwnShare,
     /// Without it, a copy in the leader's own zone secures a slot firmly.
     Zones,
     /// Without it, a slot that is only locally secured commits on the usual number of votes.

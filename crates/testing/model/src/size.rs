@@ -33,6 +33,10 @@ pub struct Size {
     /// That is the one which has each slot first, and one in another zone has it later or never.
     #[arg(long, default_value_t = 0)]
     pub local_terms: u64,
+    /// Times that a share is sent and not acknowledged: the answer is lost, or a full disk turns it
+    /// away. Only then is an acceptor told that it is the fifth holder.
+    #[arg(long, default_value_t = 0)]
+    pub unanswered: usize,
     /// New slots that each term proposes.
     #[arg(long, default_value_t = 1, value_parser = RangedU64ValueParser::<usize>::new().range(1..))]
     pub writes: usize,

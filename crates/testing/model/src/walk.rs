@@ -64,6 +64,7 @@ fn kind_of(step: &Step) -> (Discriminant<Step>, usize) {
 /// A term needs about ten exchanges to commit, and the faults are soon used up.
 fn weight(step: &Step) -> usize {
     match step {
+        Step::Unanswered(..) => 8,
         // Or few moves would get past the learner.
         Step::Reconfigure(_, spares, trouble) if spares.count() == 0 || trouble.is_some() => 1,
         Step::Campaign(_) | Step::Restart(_) | Step::Restore(..) => 1,

@@ -39,6 +39,7 @@ pub struct World {
     wipes_left: usize,
     restarts_left: usize,
     repairs_left: usize,
+    unanswered_left: usize,
     trims_left: usize,
     steps_left: usize,
     namings_left: usize,
@@ -67,6 +68,8 @@ pub enum Step {
     /// A round that everyone answers who will.
     Round(usize),
     Accept(usize, AcceptorId),
+    /// A share leaves, and no answer comes. It has arrived, or else met a full disk.
+    Unanswered(usize, AcceptorId, bool),
     /// The second round of a slot that no standby had when its share left.
     Announce(usize, AcceptorId),
     /// A standby has one more slot. That may come before its shares leave, or later, or never.
@@ -127,6 +130,7 @@ impl World {
             wipes_left: setup.size.wipes,
             restarts_left: setup.size.restarts,
             repairs_left: setup.size.repairs,
+            unanswered_left: setup.size.unanswered,
             trims_left: setup.size.trims,
             steps_left: setup.size.steps,
             namings_left: setup.size.namings,
@@ -260,6 +264,10 @@ impl World {
                 self.set_machine(id, machine);
             }
             Step::Accept(keeper, id) => self.exchange(keeper, id, Term::accept)?,
+            Step::Unanswered(keeper, id, arrives) => {
+                self.unanswered_left -= 1;
+                self.exchange(keeper, id, |term, id, to| term.send_unanswered(id, to, arrives))?;
+            }
             Step::Announce(keeper, id) => self.exchange(keeper, id, Term::announce)?,
             Step::BackUp(keeper, by) => self.term(keeper).back_up(by),
             Step::Tear(keeper, id) => {
@@ -413,6 +421,9 @@ impl World {
                 let may_tear = self.restarts_left > 0 && term.has_accept_by_tag_for(id);
                 steps.extend(term.has_backfill_for(id).then_some(Step::Backfill(keeper, id)));
                 steps.extend(term.has_announcement_for(id).then_some(Step::Announce(keeper, id)));
+                if self.unanswered_left > 0 && term.has_accept_for(id) {
+                    steps.extend([true, false].map(|it| Step::Unanswered(keeper, id, it)));
+                }
                 steps.extend(may_tear.then_some(Step::Tear(keeper, id)));
                 steps.extend((self.repairs_left > 0).then_some(Step::Repair(keeper, id)));
             }
@@ -617,6 +628,7 @@ impl Step {
             | Self::Replicate(keeper, _)
             | Self::Elect(keeper, ..)
             | Self::Accept(keeper, _)
+            | Self::Unanswered(keeper, ..)
             | Self::Announce(keeper, _)
             | Self::BackUp(keeper, _)
             | Self::Tear(keeper, _)
@@ -653,6 +665,7 @@ impl Hash for World {
             self.wipes_left,
             self.restarts_left,
             self.repairs_left,
+            self.unanswered_left,
             self.trims_left,
             self.steps_left,
             self.namings_left,

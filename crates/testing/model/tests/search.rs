@@ -14,6 +14,7 @@ const FOUR: Size = Size {
     terms: 2,
     lone_terms: 0,
     local_terms: 0,
+    unanswered: 0,
     writes: 1,
     restores: 0,
     wipes: 0,
@@ -116,6 +117,18 @@ fn if_a_share_alone_is_a_vote_recovery_misses_a_slot() {
 #[test]
 fn if_every_slot_passes_for_secured_a_leader_and_one_acceptor_stop_the_log() {
     assert_broken(Size { lone_terms: 1, ..FOUR }, Rule::Securing, properties::BACKUPS);
+}
+
+#[test]
+fn a_fifth_holder_among_seven_acceptors_and_two_liars() {
+    assert_holds(Size { terms: 1, lone_terms: 1, unanswered: 2, ..TWO_LIARS });
+    assert_safe_on_walks(Size { unanswered: 4, restarts: 1, liars: 1, ..MANY_TRIMS }, 1000);
+}
+
+#[test]
+fn if_a_fifth_holder_needs_no_share_two_liars_stop_the_log() {
+    let size = Size { terms: 1, lone_terms: 1, unanswered: 1, ..TWO_LIARS };
+    assert_broken(size, Rule::OwnShare, properties::BACKUPS);
 }
 
 #[test]

@@ -18,6 +18,7 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
         "sim: an acceptor trimmed past its end",
         "sim: an acceptor was admitted after a loss",
         "sim: keepers were asked to confirm a read",
+        "sim: an acceptor was the fifth holder",
         "sim: power failed in the middle of a write",
         "sim: a full disk stopped a node",
         "sim: struck at: Backfill",

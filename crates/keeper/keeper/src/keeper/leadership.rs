@@ -24,7 +24,7 @@ impl Keeper {
     /// Once a tick. A leader that has been plainly worse than a rival for a while hands over. If it
     /// does not, or its order is lost, the rival campaigns unasked.
     pub(super) fn rank(&mut self, elapsed: Duration, now: Duration) {
-        self.keep_pace(now);
+        self.weigh_stalls(now);
         let own = self.term.is_some().then_some(self.score);
         let leader = own.or_else(|| Some(self.other_leader(now)?.0));
         let rivals = Vec::from_iter(self.candidates(now).into_iter().filter_map(|(id, rival)| {
@@ -74,23 +74,41 @@ impl Keeper {
         }
     }
 
-    /// A thread that has just stood still knows only old scores, so it sees no rival to rank.
-    fn keep_pace(&mut self, now: Duration) {
-        let (limits, own) = (&self.limits, &self.score);
-        let heard = self.peers.heard_within(limits.silence, now).map(|(it, _)| it.score);
+    /// Tells the others of this thread's stalls. If it leads, it gives way to one that has far fewer.
+    fn weigh_stalls(&mut self, now: Duration) {
+        let (delay, own) = (self.health.own(), &self.score);
+        if !delay.mean.is_zero() && (self.settings.is_upgraded)() {
+            for id in self.settings.keeper_ids().filter(|&id| id != self.settings.id) {
+                self.out.send(id, Message::Delay(delay));
+            }
+        }
         let serves = self.term.as_ref().is_some_and(|it| it.lead().serving);
-        self.scorer.pace.observe(heard, serves, limits.tick, now);
-        let heir = self.settings.keeper_ids().find_map(|id| {
-            let rival = self.peers.last_heartbeat(id)?.0.score;
-            let is_no_worse = rival.is_candidate
+        if !serves || self.health.may_blame_the_lead(now) {
+            return;
+        }
+        let is_no_worse = |(_, rival): &(KeeperId, Score)| {
+            rival.is_candidate
                 && !rival.is_impaired
                 && rival.ability >= own.ability
-                && lack_of(&rival, own, limits).is_none();
-            (is_no_worse && self.scorer.pace.yields_to(&rival)).then_some((id, rival))
-        });
-        if let Some(heir) = heir {
-            self.give_way(heir, Lack::Ability("it seldom gets to run"), now);
+                && lack_of(rival, own, &self.limits).is_none()
+        };
+        let mut heirs = Vec::from_iter(self.quicker_keepers(now).filter(is_no_worse));
+        sort_best_first(&mut heirs);
+        if let Some(&heir) = heirs.first() {
+            self.give_way(heir, Lack::Ability("it keeps standing still"), now);
         }
+    }
+
+    /// Those whose threads add far less delay. One that has just stood still knows only old scores, so
+    /// these may be older than the ones that are ranked. Before the upgrade, no keeper tells its delay.
+    pub(super) fn quicker_keepers(&self, now: Duration) -> impl Iterator<Item = (KeeperId, Score)> {
+        let others = self.settings.keeper_ids().filter(|&id| id != self.settings.id);
+        others.filter_map(move |id| {
+            let (heartbeat, heard_at) = self.peers.last_heartbeat(id)?;
+            let is_known = now - heard_at <= self.limits.silence && !heartbeat.score.is_starting;
+            (is_known && self.health.is_outdone_by(id, now) && (self.settings.is_upgraded)())
+                .then_some((id, heartbeat.score))
+        })
     }
 
     /// Keepers fill a vacancy in the order of their scores, so that they rarely duel.

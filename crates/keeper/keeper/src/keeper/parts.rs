@@ -17,7 +17,7 @@ use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::pending::{Reads, Refusals, Writes};
 use crate::progress::Progress;
-use crate::ranking::{Lack, Limits, Probe, Relay, Scorer};
+use crate::ranking::{Health, Lack, Limits, Probe, Relay, Scorer};
 use crate::repair::{CatchUpRate, NeedFetcher, ValueFetcher, ValueServer};
 use crate::settings::Settings;
 use crate::spread::{Arrivals, RecentValues, Spreader};
@@ -52,6 +52,7 @@ pub struct Keeper {
     pub(super) lost_acceptors: LostAcceptors,
     pub(super) limits: Limits,
     pub(super) probe: Probe,
+    pub(super) health: Health,
     pub(super) scorer: Scorer,
     /// Its own, as of the last tick.
     pub(super) score: Score,

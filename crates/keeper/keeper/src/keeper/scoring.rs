@@ -48,6 +48,7 @@ impl Keeper {
             leader: self.other_leader(now).map(|(score, _)| score),
             is_settled_leader: term.is_some_and(|it| it.lead().serving) && ability.is_whole,
             is_short_of_credit: term.is_some_and(|it| it.is_window_full(now)),
+            is_outdone: self.quicker_keepers(now).next().is_some(),
             elapsed,
         };
         let [disk_padding, link_padding] = self.scorer.complete(&mut own, &scene);

@@ -8,7 +8,6 @@ use paxos::{Ability, Score};
 
 use super::limits::Limits;
 use super::order::{Resource, is_far_slower, is_nearly_whole};
-use super::pace::Pace;
 use super::probe::Probe;
 use super::trial::Trial;
 use crate::log::Log;
@@ -30,7 +29,6 @@ const BYTES_PER_SECOND_MAX: f64 = 6.0 * BUSY_BYTES_PER_SECOND;
 
 #[derive(Default)]
 pub(crate) struct Scorer {
-    pub pace: Pace,
     /// By [`Resource`].
     trials: [Trial; 2],
     carried: [Load; 2],
@@ -58,6 +56,8 @@ pub(crate) struct Scene<'a> {
     /// This keeper serves, and fetches no values. Until then its load is what it receives.
     pub is_settled_leader: bool,
     pub is_short_of_credit: bool,
+    /// See [`Health::is_outdone_by`](super::Health::is_outdone_by).
+    pub is_outdone: bool,
     pub elapsed: Duration,
 }
 
@@ -175,7 +175,7 @@ impl Scorer {
             .then_some(Trouble::SlowDisk)
             .or(has_less_space.then_some(Trouble::LowOnSpace))
             .or(Resource::BOTH.into_iter().find(is_slower).map(Resource::trouble))
-            .or(self.pace.is_outrun().then_some(Trouble::Overload));
+            .or(scene.is_outdone.then_some(Trouble::Overload));
         self.worse_for = (self.worse_for + scene.elapsed) * trouble.is_some().into();
         self.impairment.take_if(|(_, at)| now - *at > limits.memory);
         if self.worse_for > limits.silence {

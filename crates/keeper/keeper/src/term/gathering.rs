@@ -1,7 +1,8 @@
 //! [`Gathering`] sends several slots in one Accept to the acceptors that no commit waits for.
 //!
 //! A slot commits at the fifth vote. An acceptor that answers well before that can be sent its
-//! shares later, and one that answers well after it is not needed. An Accept costs both ends about
+//! shares later, and one that answers well after it is not needed. (A slot that no copy secures
+//! also waits for the fourth answer, which tells the fifth holder.) An Accept costs both ends about
 //! the same for one slot as for four, and the acceptor one sync. See `journal/the-cost-of-a-slot.md`.
 //!
 //! Only speed rests on this. A wrong estimate, or a liar's timing, delays a slot by [`WAIT_MAX`] at most.
@@ -43,7 +44,8 @@ impl Gathering {
         Self { quorums, voters: quorums.positions().map(|_| None).collect() }
     }
 
-    pub fn observe(&mut self, leader: &Leader, now: Duration) {
+    /// The shares below `released` may leave.
+    pub fn observe(&mut self, leader: &Leader, released: Slot, now: Duration) {
         // A newcomer shares its vote with the holder that it replaces.
         for id in self.quorums.positions().take(self.quorums.acceptors()) {
             let view = leader.acceptor(id);
@@ -55,7 +57,7 @@ impl Gathering {
                 voter.get_or_insert(Voter { session, ..Voter::default() }).hear(view.matched, now);
             }
         }
-        self.share_out_slack(now);
+        self.share_out_slack(released <= leader.secured().firm_end, now);
     }
 
     /// The shares below `end` are ready for `id`, and `bytes` of them are unsent. Returns until when
@@ -85,13 +87,15 @@ impl Gathering {
         None
     }
 
-    /// Each gets two thirds of the least time between its answer and the one that makes a quorum.
-    fn share_out_slack(&mut self, now: Duration) {
+    /// Each gets two thirds of the least time between its answer and those that a commit waits for.
+    fn share_out_slack(&mut self, is_secured: bool, now: Duration) {
         let bounds = self.voters.iter().flatten().filter_map(|it| it.bounds(now));
         let (quickest, slowest): (Vec<_>, Vec<_>) = bounds.unzip();
-        let [earliest, latest] = [quickest, slowest].map(|mut times| {
+        let last = self.quorums.accept() - 1;
+        let first = last - usize::from(!is_secured);
+        let [earliest, latest] = [(quickest, first), (slowest, last)].map(|(mut times, place)| {
             times.sort_unstable();
-            times.get(self.quorums.accept() - 1).copied()
+            times.get(place).copied()
         });
         for voter in self.voters.iter_mut().flatten() {
             voter.slack = match (voter.bounds(now), earliest.zip(latest)) {
@@ -141,7 +145,7 @@ mod tests {
             for (voter, sent) in gathering.voters.iter_mut().flatten().zip(&accepts) {
                 voter.hear(Slot(sent.iter().rfind(|it| it.2 <= ms).map_or(0, |it| it.0)), now);
             }
-            gathering.share_out_slack(now);
+            gathering.share_out_slack(true, now);
             for (id, sent) in quorums.positions().zip(&mut accepts) {
                 if sent.last().is_none_or(|it| it.0 < end)
                     && gathering.wait_until(id, Slot(end), || 0, now).is_none()

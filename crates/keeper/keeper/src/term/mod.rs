@@ -369,6 +369,9 @@ impl Term {
             if self.transfer.is_some() {
                 backups.announce_soon(self.leader.committed());
             }
+            if (cx.settings.is_upgraded)() {
+                self.leader.count_fifth_holders();
+            }
             backups.poll(&self.leader, cx);
             self.leader.back_up(backups.secured());
             new_shares = self.replicator.poll(&mut self.leader, backups.released(), cx);

@@ -131,7 +131,7 @@ impl Replicator {
     pub fn poll(&mut self, leader: &mut Leader, released: Slot, cx: &mut Context) -> NewShares {
         let mut needed_from = leader.chain().end();
         let mut new_shares = if released < needed_from { NewShares::Due } else { NewShares::None };
-        self.gathering.observe(leader, cx.now);
+        self.gathering.observe(leader, released, cx.now);
         for id in cx.settings.quorums.positions() {
             if !self.is_gathering(id, leader, released, cx)
                 && self.send_dealt(id, leader, released, cx.now)

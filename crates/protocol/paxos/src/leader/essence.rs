@@ -33,6 +33,7 @@ impl Leader {
             peers: _,
             veterans: _,
             watermarks: _,
+            counts_fifth_holders: _,
             forgers: _,
             signer: _,
             quorums: _,
@@ -80,6 +81,7 @@ impl Leader {
             admission_end,
             told_secured,
             secured,
+            held_by_others: _,
             // A search leaves out the names of veterans, and has every acceptor claim them all.
             told_veterans: _,
             veterans: _,
@@ -106,7 +108,7 @@ impl Leader {
         (
             (standing, counts(*first_round), promised_before, answered_after),
             (inflights.as_ref().map(|inflights| inflights.next()), has_opening, matched, damaged),
-            ((!gap.is_empty()).then_some(gap), told_secured, secured),
+            ((!gap.is_empty()).then_some(gap), told_secured, secured, self.secured_for(link)),
             recovering.then_some(evidence),
             (!link.is_voting()).then_some((admission_end, link.came_empty())),
         )

@@ -47,6 +47,8 @@ pub(super) struct Link {
     /// The same for [`Watermarks::veterans`].
     pub told_veterans: AcceptorSet,
     pub veterans: AcceptorSet,
+    /// It has been sent the slots below this, and with it a quorum would have them.
+    pub held_by_others: Slot,
     /// As it last said. See [`HardState::gap`](crate::HardState::gap).
     pub gap: Range<Slot>,
     /// An earlier incarnation may have voted for any slot below this, and for none above.
@@ -102,6 +104,7 @@ impl Link {
             secured: Secured::default(),
             told_veterans: AcceptorSet::default(),
             veterans: AcceptorSet::default(),
+            held_by_others: Slot::default(),
             gap: Range::default(),
             admission_end: Slot::default(),
         };

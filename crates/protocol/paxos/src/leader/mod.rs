@@ -3,12 +3,14 @@
 //! This file keeps the sessions with the acceptors. `admission` decides who may vote,
 //! `recovery` finds what earlier leaders may have committed, `lives` keeps from it what was signed
 //! before the log last began, `replication` commits more,
+//! `fifth_holder` hastens that when no standby helps,
 //! `values` looks after what outlives its slot, `reconfiguration` changes the membership, and
 //! `witnesses` lets keepers confirm reads.
 
 mod admission;
 #[cfg(feature = "model")]
 mod essence;
+mod fifth_holder;
 mod inflow;
 mod link;
 mod lives;
@@ -77,8 +79,9 @@ pub struct Leader {
     peers: Vec<Peer>,
     /// See [`Watermarks::veterans`].
     veterans: AcceptorSet,
-    /// The last that were signed.
-    watermarks: Signed<Watermarks>,
+    /// The last that were signed: for anyone, and for a fifth holder.
+    watermarks: [Signed<Watermarks>; 2],
+    counts_fifth_holders: bool,
     round: Round,
     round_begun_at: Duration,
     ticked_at: Duration,
@@ -175,7 +178,8 @@ impl Leader {
             chain: committed,
             peers: vec![Peer::default(); quorums.positions().count()],
             veterans: AcceptorSet::default(),
-            watermarks: Signed::default(),
+            watermarks: Default::default(),
+            counts_fifth_holders: false,
             round: Round::default(),
             round_begun_at: now,
             ticked_at: now,
@@ -290,6 +294,7 @@ impl Leader {
         self.weigh_lives();
         self.admit(now);
         self.count_votes();
+        self.find_fifth_holders();
     }
 
     /// Forgets the acceptor's incarnation and its votes, and asks for a new promise.
@@ -328,9 +333,9 @@ impl Leader {
         self.round = self.next_round();
         self.round_begun_at = now;
         let healthy = self.fit && self.votes_of(self.links()) >= self.quorums.accept();
-        let watermarks = self.sign_watermarks();
-        for (id, peer) in self.quorums.positions().zip(&self.peers) {
-            if let Some(link) = &peer.link {
+        for id in self.quorums.positions() {
+            let watermarks = self.sign_watermarks_for(id);
+            if let Some(link) = &self.peers[id.index()].link {
                 let (round, admitted) = (self.round, link.is_voting());
                 let confirm = Confirm { round, watermarks, healthy, admitted };
                 self.outbox.push((id, Request::Confirm(link.session, confirm)));

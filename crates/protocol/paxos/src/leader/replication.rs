@@ -9,7 +9,7 @@ use super::link::Link;
 use super::{Leader, Phase};
 use crate::messages::Accept;
 use crate::{AcceptorId, Inflights, PageSize, Request, Room, Session, Share};
-use crate::{Secured, Signed, Slot, Watermarks};
+use crate::{Secured, Slot, Watermarks};
 
 impl Leader {
     /// The next slot that `id` needs, if there is one and it has room for it.
@@ -44,19 +44,20 @@ impl Leader {
     }
 
     /// Whether `id` was sent a slot's share before that was secured, or firmly so, and is now to be told.
-    /// Only one message of each kind is on its way at a time. One is also owed if the slot may wait
-    /// for a new veteran's vote.
+    /// Only one message of each kind is on its way at a time, since later shares bring the word too. The
+    /// word for the last share does not wait. One is also owed if the slot may wait for a new veteran's vote.
     pub fn owes_secured_to(&self, id: AcceptorId) -> bool {
         self.peers[id.index()].link.as_ref().is_some_and(|link| {
             let sent = link.inflights.as_ref().map_or(Slot(0), Inflights::next);
             let has_names =
                 link.told_veterans.includes(self.veterans) || link.veterans.includes(self.veterans);
-            let (now, told, stored) = (self.secured(), link.told_secured, link.secured);
+            let (now, told, stored) = (self.secured_for(link), link.told_secured, link.secured);
+            let is_last = self.counts_fifth_holders && now.firm_end >= sent;
             // A committed slot needs no more votes, but an opening that lists it does.
             let settled = if self.is_established() { self.committed } else { Slot(0) };
             told.end < now.end.min(sent) && stored.end >= told.end
                 || told.firm_end.max(settled) < now.firm_end.min(sent)
-                    && stored.firm_end >= told.firm_end
+                    && (stored.firm_end >= told.firm_end || is_last)
                 || link.has_opening && self.committed < sent && !has_names
         })
     }
@@ -184,17 +185,6 @@ impl Leader {
         self.send_accept(id, Vec::new(), now);
     }
 
-    /// Signs anew only if they have moved, which is about once a batch.
-    pub(super) fn sign_watermarks(&mut self) -> Signed<Watermarks> {
-        let (ballot, committed, trim) = (self.ballot(), self.committed, self.chain.start());
-        let (veterans, secured) = (self.veterans, self.secured());
-        let latest = Watermarks { ballot, life: self.life, committed, trim, veterans, secured };
-        if self.is_replicating() && latest != *self.watermarks.unverified() {
-            self.watermarks = self.signer.sign(latest);
-        }
-        self.watermarks
-    }
-
     /// A vote is a share, and stored watermarks which say that its slot is secured. If they do not
     /// say that it is firmly so, it takes one vote more.
     pub(super) fn count_votes(&mut self) {
@@ -232,7 +222,7 @@ impl Leader {
 
     pub(super) fn send_accept(&mut self, id: AcceptorId, shares: Vec<Share>, now: Duration) {
         self.assert_own_shares(id, &shares);
-        let watermarks = self.sign_watermarks();
+        let watermarks = self.sign_watermarks_for(id);
         let (Phase::Replicating { opening, .. }, Some(link)) =
             (&self.phase, &mut self.peers[id.index()].link)
         else {

@@ -19,7 +19,7 @@ impl Leader {
         assert!(slots.end <= self.chain.start());
         if let Some(session) = self.session_with_opening(id) {
             let backfill =
-                Backfill { watermarks: self.sign_watermarks(), slots, number, fragments };
+                Backfill { watermarks: self.sign_watermarks_for(id), slots, number, fragments };
             self.outbox.push((id, Request::Backfill(session, backfill)));
         }
     }
@@ -34,7 +34,7 @@ impl Leader {
     ) {
         assert!(as_of <= self.committed && range.end <= Address::first_of(self.committed));
         let Some(session) = self.session_with_opening(id) else { return };
-        let watermarks = self.sign_watermarks();
+        let watermarks = self.sign_watermarks_for(id);
         let release = Release { watermarks, as_of, range, live, garbage_bytes_max };
         self.outbox.push((id, Request::Release(session, release)));
     }

@@ -7,6 +7,7 @@
 //!
 //! `UPDATE_GOLDENFILES=1 cargo test -p paxos` writes the answers into the scripts. Read the diff.
 
+mod fifth_holder;
 mod keeper;
 mod liars;
 mod notation;
@@ -86,6 +87,8 @@ enum Command {
     },
     /// From now on no standby answers, so each slot takes two rounds.
     Alone,
+    /// From now on an acceptor is told that a slot is secured once four others have it.
+    FifthHolders,
     /// From now on only a standby in the leader's zone answers, so slots are locally secured.
     Neighbour,
     /// It proposes nothing as it opens its term, like a real keeper.
@@ -117,6 +120,8 @@ enum Command {
 
     Restart(Ids),
     Wipe(Ids),
+    /// Their disks are full, so they answer an Accept that follows a share which they lack.
+    Fill(Ids),
     BackUp(Ids),
     Restore(Ids),
     Rot(Ids, #[arg(key = "slot")] u64),
@@ -186,6 +191,7 @@ impl Stage {
                 keeper.write(slots.unwrap_or(1), megabytes << 20)
             }
             Command::Alone => keeper.is_alone = true,
+            Command::FifthHolders => keeper.leader.count_fifth_holders(),
             Command::Neighbour => keeper.has_only_neighbour = true,
             Command::Patient => keeper.is_patient = true,
             Command::Tear(ids) => keeper.tear(ids, acceptors),
@@ -217,6 +223,9 @@ impl Stage {
             Command::BackUp(ids) => {
                 let machines = &self.acceptors.machines;
                 self.backups.extend(ids.iter().map(|id| (id, machines[id.index()].disk().clone())));
+            }
+            Command::Fill(ids) => {
+                ids.iter().for_each(|id| self.acceptors.machines[id.index()].fill_disk());
             }
             Command::Rot(ids, slot) => {
                 ids.iter().for_each(|id| self.acceptors.machines[id.index()].rot(Slot(*slot)));

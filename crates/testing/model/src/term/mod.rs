@@ -78,8 +78,10 @@ impl Term {
         let key = if setup.lacks(Rule::OneKey) { own_key() } else { signer() };
         let (founders, log) = (founders(setup.quorums), Chain::empty_at(start));
         let latest = if *known == Signed::default() { &founders } else { known.unverified() };
+        let mut leader = Leader::new(setup.quorums, TIMING, key, ballot, latest, log, NOW);
+        leader.count_fifth_holders();
         Self {
-            leader: Leader::new(setup.quorums, TIMING, key, ballot, latest, log, NOW),
+            leader,
             setup,
             opening: None,
             steps: Vec::new(),
@@ -216,8 +218,14 @@ impl Term {
 
     pub fn announce(&mut self, id: AcceptorId, machine: &mut Machine) -> Option<()> {
         self.leader.announce_secured(self.position(id)?, NOW);
-        let accept = self.take_request(id)?;
-        self.exchange(id, accept, machine)
+        let mut request = self.take_request(id)?;
+        if let Request::Accept(_, Accept { watermarks, .. }) = &mut request
+            && self.setup.lacks(Rule::OwnShare)
+        {
+            let plain = Watermarks { counts_receiver: false, ..*watermarks.unverified() };
+            *watermarks = signer().sign(plain);
+        }
+        self.exchange(id, request, machine)
     }
 
     /// The acceptor's last share rots, and is repaired at once.
@@ -261,14 +269,34 @@ impl Term {
                 return Some(());
             }
         }
+        let (slot, accept) = self.next_share(id)?;
+        self.exchange(id, self.before_dispersal(slot, accept, machine), machine)
+    }
+
+    /// The next share leaves, and no answer comes. Unless it `arrives`, the disk is full from now on.
+    pub fn send_unanswered(
+        &mut self,
+        id: AcceptorId,
+        machine: &mut Machine,
+        arrives: bool,
+    ) -> Option<()> {
+        let (_, accept) = self.next_share(id).filter(|_| !self.has_accept_by_tag_for(id))?;
+        if arrives {
+            machine.handle(if self.setup.is_walk { accept } else { thin(accept, machine) }, NOW);
+        } else {
+            machine.fill_disk();
+        }
+        Some(())
+    }
+
+    fn next_share(&mut self, id: AcceptorId) -> Option<(Slot, Request)> {
         let slot = self.wanted_by(id)?;
         let tag = Tag { dealing: self.leader.chain().dealing(slot)?, ..self.blank_tag(slot) };
         let mut share = Share::new(tag, share_number(id, self.setup.quorums), Bytes::new());
         share.fragments.push(fragment(slot, tag.dealing));
         self.leader.send_shares(self.position(id)?, vec![share], NOW);
         self.has_leaked |= self.departed.contains(id);
-        let accept = self.take_request(id)?;
-        self.exchange(id, self.before_dispersal(slot, accept, machine), machine)
+        Some((slot, self.take_request(id)?))
     }
 
     /// The shares of a locally secured slot all leave before any is answered. Here they leave one by
@@ -626,9 +654,9 @@ impl Term {
             && self.setup.is_coarse()
             && accept.watermarks.unverified().trim == Slot(0)
         {
-            let Watermarks { ballot, life, secured, .. } = *accept.watermarks.unverified();
-            accept.watermarks =
-                signer().sign(Watermarks { ballot, life, secured, ..Default::default() });
+            let (committed, veterans) = Default::default();
+            let coarse = Watermarks { committed, veterans, ..*accept.watermarks.unverified() };
+            accept.watermarks = signer().sign(coarse);
         }
         request
     }

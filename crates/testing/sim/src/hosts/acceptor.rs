@@ -284,6 +284,9 @@ impl AcceptorHost {
         }
         if let Effect::SyncThenSend { writes, reply } = &effect {
             cx.oracle.votes.decided(self.id, hard_state, reply);
+            if let (Reply::Accepted { .. }, None) = (reply, &self.liar) {
+                cx.oracle.votes.check_holders(self.id, hard_state, rules.watermarks().unverified());
+            }
             if let Some(Write::Release(release)) = writes.last() {
                 let (as_of, ballot) = (release.as_of, hard_state.promised());
                 let is_fresh = as_of >= released.0 || ballot == released.1 || self.liar.is_some();

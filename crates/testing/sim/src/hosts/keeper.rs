@@ -673,6 +673,9 @@ impl KeeperHost {
             | Request::Release(_, Release { watermarks, .. }) = request
             {
                 cx.oracle.votes.check_signed(watermarks.unverified());
+                let is_readable =
+                    cx.scenario.is_upgraded || !watermarks.unverified().counts_receiver;
+                assert!(is_readable, "the release before cannot read a fifth holder's watermarks");
             }
             let to = acceptor_machine(*to);
             cx.oracle.check_values(since, to, cx.scenario.number_of(to), request);

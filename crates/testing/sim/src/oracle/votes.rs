@@ -322,6 +322,25 @@ impl Votes {
         self.check_hard_state(id, hard_state);
     }
 
+    /// An honest acceptor goes by these, and may show them to any later leader.
+    pub fn check_holders(&self, id: AcceptorId, hard_state: &HardState, taken: &Watermarks) {
+        let (end, opening) = (taken.secured.firm_end, hard_state.opening.unverified());
+        if !taken.counts_receiver || taken.ballot != opening.ballot || end <= self.end() {
+            return;
+        }
+        tracing::info!("an acceptor was the fifth holder");
+        assert!(end <= hard_state.end, "P5: {id} calls ..{end} secured, and lacks its own share");
+        let steps = &self.terms[&taken.ballot].steps;
+        let holders = |(&version, step): (&u64, &Step)| {
+            self.count(Rank(taken.ballot, version), |it| {
+                let claimed = self.voters[it.index()].claims.get(&taken.ballot);
+                it == id || step.matched.get(&it).max(claimed) >= Some(&end)
+            })
+        };
+        let is_enough = steps.iter().map(holders).max() >= Some(self.quorums.accept());
+        assert!(is_enough, "P5: {id} calls ..{end} secured, and too few others have shares");
+    }
+
     /// `reply` reaches a keeper. A liar may have made it up while it was serving another shard.
     pub fn delivered(&mut self, id: AcceptorId, reply: &Reply) {
         if self.voters[id.index()].lies {

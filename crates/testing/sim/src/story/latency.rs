@@ -14,8 +14,8 @@ const REMOTE: KeeperId = KeeperId(2);
 const ROUND_TRIPS_MS: [u32; 7] = [0, 2, 10, 10, 20, 20, 35];
 /// One round to the fifth acceptor, and the longest that a batch gathers, with 5 ms for all work.
 const ONE_ROUND: Duration = Duration::from_millis(28);
-/// The same with a second round of 20 ms, and 10 more while that of earlier slots is under way.
-const TWO_ROUNDS: Duration = Duration::from_millis(58);
+/// The same with a second round that ends 10 ms later, and 7 more until the next slot carries its word.
+const TWO_ROUNDS: Duration = Duration::from_millis(45);
 /// What a write loses that finds the backup lagging, before the other standby is sent its entry.
 const HEDGING: Duration = Duration::from_millis(10);
 
@@ -52,6 +52,18 @@ fn with_that_standby_dead_no_write_waits_for_it() {
 }
 
 #[test]
+fn with_two_standbys_in_other_zones_neither_costs_a_second_round() {
+    let faults = [DIE, FREEZE, SLOW_DISK, STARVE].into_iter().enumerate();
+    for ((number, fault), victim) in faults.flat_map(|it| [(it, KeeperId(1)), (it, REMOTE)]) {
+        let mut story = larkspur_with(&[Node::Keeper(KeeperId(0)), acceptor(1)]);
+        let mut longest = |writes| story.longest_write(writes, fault, Node::Keeper(victim));
+        let (at_first, later) = (longest(20), longest(100));
+        println!("fault {number} at {victim:?}: {at_first:?} at first, {later:?} later");
+        assert!(at_first < ONE_ROUND + HEDGING && later < ONE_ROUND);
+    }
+}
+
+#[test]
 fn whichever_acceptor_is_frozen_a_write_takes_one_round() {
     for number in [1, 3, 5] {
         let longest = larkspur().longest_write(200, FREEZE, acceptor(number));
@@ -61,9 +73,12 @@ fn whichever_acceptor_is_frozen_a_write_takes_one_round() {
 
 /// The leader has a neighbour, and the other standby is 2 ms away.
 fn larkspur() -> Story {
-    let site = vec![Node::Keeper(KeeperId(0)), Node::Keeper(KeeperId(1)), acceptor(1)];
+    larkspur_with(&[Node::Keeper(KeeperId(0)), Node::Keeper(KeeperId(1)), acceptor(1)])
+}
+
+fn larkspur_with(site: &[Node]) -> Story {
     let mut story = calm(Tuning::default(), |scenario| {
-        (scenario.site, scenario.latency, scenario.job_time) = (site, MS / 10, MS / 10);
+        (scenario.site, scenario.latency, scenario.job_time) = (site.into(), MS / 10, MS / 10);
     });
     story.world.keepers.iter_mut().for_each(|host| host.machine.clock.rate = 1000);
     let network = &mut story.world.cx.network;

@@ -43,6 +43,8 @@ mod slow_refills;
 #[cfg(test)]
 mod spreading;
 #[cfg(test)]
+mod stalls;
+#[cfg(test)]
 mod takeovers;
 mod unfit_leaders;
 #[cfg(test)]

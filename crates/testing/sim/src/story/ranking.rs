@@ -3,18 +3,16 @@
 use std::time::Duration;
 
 use config::Tuning;
-use keeper::{Input, Lane, Trouble};
+use keeper::{Input, Lane};
 use liar::{Lie, Loot, Plot};
 use paxos::KeeperId;
 use rand::RngExt;
 
-use super::Story;
 use super::scripts::{MS, calm};
 use super::slow_machines::Fault::*;
-use super::slow_machines::{acceptors, busy};
+use super::slow_machines::{acceptors, busy, busy_with};
 use crate::context::{Dice, Node};
 use crate::hosts::SlowDisk;
-use crate::world::World;
 
 const SECOND: Duration = Duration::from_secs(1);
 const NEVER: Duration = Duration::from_hours(1);
@@ -37,59 +35,14 @@ fn equal_machines_keep_their_leader_in_a_thousand_seeds() {
 /// Each answer to its probes waits in its mailbox until its thread runs again.
 #[test]
 fn a_leader_that_waits_for_a_core_does_not_blame_its_link() {
-    let mut story = busy();
+    // Before the upgrade, only the probe can move the lead.
+    let mut story = busy_with(|scenario| scenario.is_upgraded = false);
     let (leader, ballot) = (Node::Keeper(story.leader()), story.highest_ballot());
     for _ in 0..30 {
         story.world.machine(leader).0.paused_until = story.world.cx.now + 140 * MS;
         story.wait(160 * MS);
     }
     assert_eq!(story.highest_ballot(), ballot);
-}
-
-/// K151. It runs for a twentieth of the time, and the standbys have their cores to themselves.
-#[test]
-fn a_leader_that_is_starved_of_cpu_is_replaced() {
-    let mut story = busy();
-    let (leader, ballot) = (story.leader(), story.highest_ballot());
-    story.starve(|_| vec![leader], (380 * MS, 400 * MS));
-    assert_eq!(story.highest_ballot(), ballot + 1, "a starved leader keeps the lead");
-    let status = story.world.keepers[usize::from(leader.0)].status(&story.world.cx);
-    assert_eq!(status.unwrap().impairment, Some(Trouble::Overload));
-}
-
-/// What is left of K151. The test above is its control.
-#[test]
-#[should_panic(expected = "a starved leader keeps the lead")]
-fn a_leader_that_is_starved_of_cpu_in_short_stops_is_replaced() {
-    let mut story = busy();
-    let (leader, ballot) = (story.leader(), story.highest_ballot());
-    let host = usize::from(leader.0);
-    story.world.keepers[host].longest_wait = Duration::ZERO;
-    story.wait(20 * SECOND);
-    let usual = std::mem::take(&mut story.world.keepers[host].longest_wait);
-    story.starve(|_| vec![leader], (30 * MS, 40 * MS));
-    let starved = story.world.keepers[host].longest_wait;
-    assert!(starved > usual + 30 * MS, "the stops do no harm: {starved:?} against {usual:?}");
-    assert_ne!(story.highest_ballot(), ballot, "a starved leader keeps the lead");
-    assert_eq!(story.highest_ballot(), ballot + 1, "the lead goes round");
-}
-
-#[test]
-fn equally_starved_keepers_keep_their_leader() {
-    let mut story = busy();
-    let (keepers, ballot) = (story.keepers(), story.highest_ballot());
-    story.starve(|_| keepers.to_vec(), (380 * MS, 400 * MS));
-    assert_eq!(story.highest_ballot(), ballot);
-}
-
-#[test]
-fn starvation_that_follows_the_lead_moves_it_only_once() {
-    let mut story = busy();
-    let ballot = story.highest_ballot();
-    for _ in 0..2 {
-        story.starve(|world| Vec::from_iter(world.leader()), (380 * MS, 400 * MS));
-    }
-    assert_eq!(story.highest_ballot(), ballot + 1);
 }
 
 /// It sends so little that one segment is a twentieth.
@@ -269,21 +222,5 @@ fn overload_equal_machines(seed: u64) {
         story.wait(500 * MS);
         let weather = (per_sync, disk_per_byte, link_per_byte, delay);
         assert_eq!(story.highest_ballot(), ballot, "seed {seed}: {weather:?}");
-    }
-}
-
-impl Story {
-    /// For 20 s, the `victims` stand still for one `stop` in each `period`.
-    fn starve(
-        &mut self,
-        victims: impl Fn(&World) -> Vec<KeeperId>,
-        (stop, period): (Duration, Duration),
-    ) {
-        for _ in 0..(20 * SECOND).div_duration_f64(period) as u32 {
-            for id in victims(&self.world) {
-                self.world.machine(Node::Keeper(id)).0.paused_until = self.world.cx.now + stop;
-            }
-            self.wait(period);
-        }
     }
 }

@@ -659,11 +659,16 @@ fn is_replaced(fault: Fault) {
 
 /// A cluster that has settled down, and is written about 50 KB a second.
 pub(super) fn busy() -> Story {
+    busy_with(|_| {})
+}
+
+pub(super) fn busy_with(adjust: impl FnOnce(&mut crate::scenario::Scenario)) -> Story {
     let mut story = calm(Tuning::default(), |scenario| {
         scenario.is_only_shard = true;
         scenario.latency = 10 * MS;
         scenario.workload.pause_max = 40 * MS;
         scenario.workload.value_bytes_max = 3000;
+        adjust(scenario);
     });
     story.set_clocks_true();
     story.require_service("the first start");

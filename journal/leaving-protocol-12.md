@@ -30,5 +30,8 @@ audit of revoked keys, and shared audit pages. TB2 and BK21 arose only under 12,
 Tests that led with protocol 12 now plant the rows that such a leader wrote (`records/tests/records/protocol-12/`, dumped just before the code was deleted).
 The mutant `ids-after-a-clock-was-ahead` merged the ledger's spans into one. Since minutes are always noted, no test of a jump depends on the spans, so it now skips the minutes.
 
+`scripts/rolling-upgrade` ran from the real 0d697c23. Once openings named witnesses, that program could no longer decode the directory of an upgraded folder, and so never saw protocol 14 there.
+It refuses the folder by its stamp, and the test now takes either refusal.
+
 The stamp goes to v11 a few milliseconds after a node hears of protocol 14, and nothing waits for that. A crash in between leaves a v10 stamp, which the next start raises once it knows of 14.
 It would matter only if 0.3.0 were started on that folder after `upgrade`, and the cluster shuts such a node out.

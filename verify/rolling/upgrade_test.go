@@ -69,7 +69,9 @@ func upgradeAfterARollback(t *trial.Trial) {
 	t.Must(standby.Stop(syscall.SIGTERM))
 	itsOwn := filepath.Join(standby.Data(), "../..", standby.Name+".toml")
 	refusal, err := exec.Command(present, "serve", "--node", standby.Name, "--config", itsOwn).CombinedOutput()
-	t.Require(err != nil && strings.Contains(string(refusal), "has gone on to protocol"), "the earlier release said: %s", refusal)
+	// It cannot read the protocol from a directory that names witnesses, and so stops at the folder's stamp.
+	saysWhy := strings.Contains(string(refusal), "has gone on to protocol") || strings.Contains(string(refusal), "is in data format v11")
+	t.Require(err != nil && saysWhy, "the earlier release said: %s", refusal)
 	t.Revive(cluster.Nodes{standby})
 	t.Must(t.AwaitHealthy())
 	killLeader(t)

@@ -39,6 +39,8 @@ pub struct Network {
     pub asked_bytes_max: u32,
     /// How many each acceptor has been sent.
     pub accepts: BTreeMap<AcceptorId, usize>,
+    /// The size of each page of several fragments that each acceptor has returned.
+    pub fragment_pages: BTreeMap<AcceptorId, Vec<usize>>,
     /// Added to all that is sent to this keeper by another.
     pub distant_keeper: Option<(KeeperId, Duration)>,
     pub uplinks: BTreeMap<Node, Uplink>,
@@ -101,6 +103,7 @@ impl Network {
             starved: Vec::new(),
             asked_bytes_max: 0,
             accepts: BTreeMap::new(),
+            fragment_pages: BTreeMap::new(),
             distant_keeper: None,
             uplinks: BTreeMap::new(),
             downlinks: BTreeMap::new(),
@@ -119,6 +122,12 @@ impl Network {
 
 impl Context {
     pub fn send(&mut self, mut packet: Packet) {
+        if let Packet::Reply(from, _, Reply::Fragments(_, page)) = &packet
+            && page.fragments.len() > 1
+        {
+            let bytes = page.fragments.iter().map(|it| it.body.len()).sum();
+            self.network.fragment_pages.entry(*from).or_default().push(bytes);
+        }
         while let Some(rest) = packet.split(&mut self.dice) {
             self.transmit(std::mem::replace(&mut packet, rest));
         }

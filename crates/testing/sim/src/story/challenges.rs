@@ -157,7 +157,6 @@ fn with_a_short_log_and_a_liar_that_answers_after(delay: Duration) -> Story {
     let mut story = with_values(|scenario| {
         (scenario.store.log_bytes_floor, scenario.tuning.history_bytes) = (0, Some(0));
         (scenario.store.separate_value_bytes, scenario.workload.pause_max) = (1 << 20, 20 * MS);
-        scenario.tuning.confirm_reads = Some(config::ConfirmReads::Acceptors);
     });
     story.world.acceptors[2].machine.slow_disk.per_fetch = delay;
     story.wait(2000 * MS);

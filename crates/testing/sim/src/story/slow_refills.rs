@@ -86,6 +86,7 @@ fn a_feed_that_is_on_its_way_to_a_candidate_is_not_fetched_again() {
 }
 
 /// It counts only until the refill is over, since challenges then fetch fragments too.
+/// On so late a link an acceptor's session can end, and a fourth is then asked in its place.
 #[test]
 fn a_leader_is_sent_each_fragment_once() {
     let [fast, slow] = [Uplink::default(), late(1300 * MS)].map(|link| {
@@ -103,8 +104,11 @@ fn a_leader_is_sent_each_fragment_once() {
             })
         });
         let carried_bytes = story.world.cx.network.downlinks[&keeper].carried_bytes;
+        let pages = &story.world.cx.network.fragment_pages;
+        assert!(pages.len() <= 4 && pages.values().all(|it| it.len() == 1), "{pages:?}");
+        let spare_bytes: usize = pages.values().skip(3).flatten().sum();
         story.require_service("catching up");
-        carried_bytes as f64
+        (carried_bytes - spare_bytes) as f64
     });
     assert!(slow < 1.5 * fast, "each byte crossed {} times", slow / fast);
 }

@@ -233,3 +233,22 @@ The verdicts are those of [the eighth check](promise-check-8.md), by reading.
 | `a_newcomer_is_not_named…` crashes the newcomer, and the mutant `repair-before-all-else` is rewritten. | As strict. The story now reaches its subject, and the mutant breaks the same rule. |
 | The tests of L9 and CL13 must pass. Those of L9 and of large deletes gain assertions. | Stricter. |
 | Two tests of passes kill the leader that `status` showed in mid-pass, without asking again. That check changed this, and another reader judged it. | As strict. The kill comes sooner, and no limit or assertion changed. |
+
+## With protocol 14
+
+An independent check compared about 70 changed tests, oracles, mutants and promises with those of 0d697c23, by reading. It judged all but these to be as strict.
+
+| change | verdict |
+|---|---|
+| `a_leader_is_sent_each_fragment_once` requires one page from each acceptor, and leaves a fourth acceptor's page out of its bound on all bytes. | Stricter about repeats, but **weaker** about a needless fourth. The old test failed in 3 of 40 seeds, and came to fail in its own. A trace showed a fourth asked after `silence`, which we put down to a session that ended. It should subtract only then. |
+| `equally_starved_keepers_keep_their_leader` gave way to drawn rhythms of at least a tenth of the speed. | Weaker, so the old case is back. |
+| The mutant `ids-after-a-clock-was-ahead` no longer removes the spans, which still judge ids that protocol 12 forgot. | **Weaker,** and open. |
+| The test of a direct write that does not fit went with its code, but `Pump::write_now` has that case too. | **Weaker,** and open. |
+| `a_lease_that_arrives_late_has_run_out`, which is new, waits 75 ms and not 100. | **Open:** nothing asserts that the late lease arrives. |
+
+These were changed after that check, and nobody else has judged them:
+
+- `WatchesBesideAStuckShard` waits 0.2 s for the read leases to end, as five other tests do.
+- The runbook's test waits until an acceptor has stored the first configuration. It had killed all keepers a tenth of a second after the log began.
+- The fuzz target of frames drops its first decoder before it runs the second. The bound on memory is unchanged.
+- Tests of cold storage make the bucket's folder before the cluster, so that it is removed after the nodes have ended.

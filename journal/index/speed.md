@@ -47,3 +47,4 @@
 - [clients-turns](../clients-turns.md): what a call costs on the clients' threads, longer turns for short calls, and pings of quiet or overloaded connections.
 - [before-the-turns](../before-the-turns.md): a write's cost by thread before the redesign.
 - [the-ordered-thread](../the-ordered-thread.md): what a value plane could save, builds and allocator settings beside it, and an acceptor whose cleaning takes half its disk.
+- [the-first-step-of-growth](../the-first-step-of-growth.md): writes, reads and a dead standby beside 0.3.0, where the time now goes, and what stands in the way.

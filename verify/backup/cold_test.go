@@ -87,7 +87,7 @@ func TestColdStorageInS3OutlastsAnOutageAndEveryKeeper(t *testing.T) {
 
 func TestColdStorageIsRepairedAndCanBeTurnedOff(t *testing.T) {
 	t.Parallel()
-	s, place := startColdSite(t, cluster.Options{}), t.TempDir()
+	place, s := t.TempDir(), startColdSite(t, cluster.Options{})
 	s.setColdStorage(place)
 	s.admit(0, 200)
 	s.awaitCold()
@@ -161,7 +161,7 @@ func stubsOf(n *cluster.Node, objects []string) (stubs []string) {
 
 func TestColdStorageLevelsOffThroughCrashesErasureAndARedeal(t *testing.T) {
 	t.Parallel()
-	s, place := startColdSite(t, cluster.Options{}), t.TempDir()
+	place, s := t.TempDir(), startColdSite(t, cluster.Options{})
 	s.setColdStorage(place)
 	const patients, shareBytes = 200, 200 * 10 * 8000 / 3
 	s.admit(0, patients)
@@ -208,7 +208,7 @@ func TestColdStorageLevelsOffThroughCrashesErasureAndARedeal(t *testing.T) {
 
 func TestColdStorageHoldsMoreThanTheQuotaAlsoInARefill(t *testing.T) {
 	t.Parallel()
-	s, place := startColdSite(t, cluster.Options{}), t.TempDir()
+	place, s := t.TempDir(), startColdSite(t, cluster.Options{})
 	s.setColdStorage(place)
 	// The disks are far smaller than `hot_bytes`, and than the 27 MB of each share.
 	text, err := os.ReadFile(s.Config())
@@ -232,7 +232,7 @@ func TestColdStorageHoldsMoreThanTheQuotaAlsoInARefill(t *testing.T) {
 
 func TestAReplacedAcceptorsColdStorageIsSweptByItsSuccessor(t *testing.T) {
 	t.Parallel()
-	s, place := startColdSite(t, cluster.Options{Shards: 2, Spares: true}), t.TempDir()
+	place, s := t.TempDir(), startColdSite(t, cluster.Options{Shards: 2, Spares: true})
 	s.setColdStorage(place)
 	s.admit(0, 200)
 	s.awaitCold()

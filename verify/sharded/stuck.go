@@ -100,6 +100,7 @@ func WatchesBesideAStuckShard(t *trial.Trial, from cluster.Nodes) {
 	before, err := client.Put(ctx, stuck, "now")
 	t.Must(err)
 	t.Inflict(trial.Freeze, t.Pick(3, from.Where(shards(t)[0].Seats)))
+	cluster.OutlastReadLeases()
 	began := time.Now()
 	resumed := client.Watch(ctx, stuck, clientv3.WithRev(before.Header.Revision))
 	told := <-client.Watch(ctx, stuck)

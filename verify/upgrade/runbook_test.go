@@ -125,6 +125,7 @@ func TestTheRunbookReplacesBothSites(t *testing.T) {
 
 func TestTheRunbookReplacesBothSitesAndTheAdministratorsFolder(t *testing.T) {
 	madeAndUpgraded(t, func(c *trial) {
+		c.awaitStoredConfiguration("acceptor-3")
 		c.loseBothSites()
 		c.must(Shell(`cd "$1" && mv admin lost && mkdir -p admin/pki && cp lost/pki/signing.key lost/pki/shard.key admin/pki &&
 			{ echo 'spread = ["p/"]'; cat machines/acceptor-3/cluster.toml; } > admin/cluster.toml`, c.Dir))
@@ -138,6 +139,17 @@ func TestTheRunbookReplacesBothSitesAndTheAdministratorsFolder(t *testing.T) {
 		c.must(c.Administer("cert", "issue", "client"))
 		c.replaceSitesAcceptors()
 	})
+}
+
+// Acceptors are told the first configuration just after it commits, and no write waits for that.
+func (c *trial) awaitStoredConfiguration(acceptor string) {
+	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
+		if stored, _ := os.ReadFile(c.Data(acceptor) + "/directory"); strings.Contains(string(stored), "public_key") {
+			return
+		} else if time.Since(began) > 5*time.Second {
+			c.Fatalf("%s has stored no configuration", acceptor)
+		}
+	}
 }
 
 func (c *trial) loseBothSites() {

@@ -29,6 +29,7 @@ pub const FRAMES: Target = Target {
                     break Some(body);
                 }
             };
+            drop(partial);
             let whole = read_frame(&mut input, Frame::BYTES_MAX).now_or_never().unwrap().ok();
             assert_eq!(pieced, whole);
             if whole.is_none() {

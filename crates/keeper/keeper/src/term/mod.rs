@@ -26,7 +26,6 @@ mod runs;
 mod shortage;
 mod taken;
 mod value_rebuilder;
-mod witnesses;
 mod write_queue;
 
 use std::time::{Duration, SystemTime};
@@ -35,16 +34,16 @@ use dealing::{Entry, Rebuilt, Seed};
 use meters::{Frontiers, SlotTimes};
 use paxos::leader::{Recovery, Shortfall};
 use paxos::{
-    AcceptorId, AcceptorSet, Ballot, KeeperId, Leader, Membership, Opening, Rank, Reply, Request,
-    Round, Slot, Tag,
+    AcceptorId, AcceptorSet, Ballot, Incarnation, KeeperId, Leader, Membership, Opening, Rank,
+    Reply, Request, Round, Slot, Tag,
 };
 use store::Proposal;
 
 use crate::flow::Node;
 use crate::job::{Run, TermResult};
 use crate::log::Log;
-use crate::messages::{Appended, Ask, Lead, Position, Write};
-use crate::outbox::Output;
+use crate::messages::{Appended, Ask, Lead, Message, Position, Write};
+use crate::outbox::{Outbox, Output};
 use crate::settings::Settings;
 use crate::status::{AcceptorStatus, Brake, Offence};
 use backup::Backups;
@@ -53,7 +52,7 @@ pub(crate) use context::Context;
 use copy_fetcher::CopyFetcher;
 use leader_transfer::LeaderTransfer;
 use proposer::Proposer;
-use read_index_queue::ReadIndexQueue;
+use read_index_queue::{ReadIndexQueue, read_index};
 use rebuilder::Rebuilder;
 use releases::Releases;
 use replicator::{NewShares, Replicator, rank_of};
@@ -321,6 +320,39 @@ impl Term {
         if let Stage::Serving { read_index_queue, .. } = &mut self.stage {
             read_index_queue.ask(from, ask, &self.leader);
             self.backups.iter_mut().for_each(|it| it.announce_soon(self.leader.committed()));
+        }
+    }
+
+    pub fn name_witnesses(&mut self, keepers: Vec<Incarnation>, now: Duration) {
+        self.leader.name_witnesses(keepers, now);
+    }
+
+    pub fn offer_read_index(&self, to: KeeperId, ballot: Ballot, ask: u64, out: &mut Outbox) {
+        let witnesses = self.leader.read_witnesses();
+        // The leases would last a moment longer, but a health check should fail as soon as writes do.
+        let serves = self.lead().serving && self.leader.has_quorum();
+        if ballot == self.leader.ballot() && serves && !witnesses.is_empty() {
+            let point = read_index(ask, &self.leader);
+            out.send(to, Message::UnconfirmedReadIndex(ballot, point, witnesses.to_vec()));
+        }
+    }
+
+    pub fn handle_ask_lease(&mut self, from: KeeperId, ask: (Incarnation, Duration)) {
+        if let Stage::Serving { read_index_queue, .. } = &mut self.stage {
+            read_index_queue.ask_lease(from, ask, &self.leader);
+        }
+    }
+
+    pub fn handle_fenced(&mut self, ballot: Ballot, witness: Incarnation) {
+        self.leader.handle_fenced(ballot, witness);
+    }
+
+    /// They travel while phase 1 has its second round, and so add nothing to a failover.
+    fn ask_for_fences(&mut self, cx: &mut Context) {
+        if self.leader.wants_fences() && cx.now >= self.fence_at {
+            self.fence_at = cx.now + cx.settings.timing().heartbeat;
+            let ballot = self.leader.ballot();
+            cx.settings.keeper_ids().for_each(|to| cx.out.send(to, Message::Fence(ballot)));
         }
     }
 

@@ -70,6 +70,14 @@ fn starvation_that_follows_the_lead_moves_it_only_once_in_a_minute() {
 }
 
 #[test]
+fn equally_starved_keepers_keep_their_leader() {
+    let mut story = busy();
+    let (keepers, ballot) = (story.keepers(), story.highest_ballot());
+    story.stall(STARVED, 20 * SECOND, |_| keepers.to_vec());
+    assert_eq!(story.highest_ballot(), ballot);
+}
+
+#[test]
 fn the_lead_passes_over_a_standby_that_stalls_too_and_leaves_an_heir_that_begins_to() {
     let mut story = busy();
     let ([leader, slow, healthy], ballot) = (story.keepers(), story.highest_ballot());

@@ -140,9 +140,8 @@ impl NodeReport {
             Err(error) => vec![silence(error, &places)],
         };
         // Also if it gives us no answer: a liar must not be able to hide that way.
-        // Without cold storage, that is no excuse.
-        let has_cold_storage =
-            answer.node.cold_storage.is_some() || cold.iter().any(|it| it.is_leaving);
+        // A bucket that is away is an excuse only if the configuration names one.
+        let has_cold_storage = answer.node.cold_storage.is_some();
         let is_blamed = |it: &keeper::Offence| it.is_blamed() || !has_cold_storage;
         let is_news = |it: &&keeper::Offence| is_blamed(it) || !cold.iter().any(|it| it.is_away);
         warnings.extend(offences.iter().filter(is_news).map(|offence| format!("it {offence}")));

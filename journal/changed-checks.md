@@ -248,7 +248,7 @@ An independent check compared about 70 changed tests, oracles, mutants and promi
 
 These were changed after that check, and nobody else has judged them:
 
-- `WatchesBesideAStuckShard` waits 0.2 s for the read leases to end, as five other tests do.
+- Three tests of watches that take away a quorum wait 0.2 s for the read leases to end, as five other tests do.
 - The runbook's test waits until an acceptor has stored the first configuration. It had killed all keepers a tenth of a second after the log began.
 - The fuzz target of frames drops its first decoder before it runs the second. The bound on memory is unchanged.
 - Tests of cold storage make the bucket's folder before the cluster, so that it is removed after the nodes have ended.

@@ -130,6 +130,7 @@ func TestAPythonWatchThatWasGivenUpIsNotTakenForTheNext(t *testing.T) {
 	must(t, err)
 	away := c.Acceptors()[:3]
 	away.Freeze()
+	cluster.OutlastReadLeases()
 	calls := map[string]pb.Watch_WatchClient{"a call in use": used, "a new call": callAs(t, pythonAgent, identity, leader)}
 	for _, prefix := range []string{"patient/1/", "patient/2/"} {
 		for _, call := range calls {

@@ -32,6 +32,7 @@ func stuckShardSilencesNoWatch(t *testing.T, r *trial.Trial, from cluster.Nodes)
 		r.Must(err)
 	}
 	r.Inflict(trial.Freeze, r.Pick(3, from.Where(shards[0].Seats)))
+	cluster.OutlastReadLeases()
 	r.Must(asking.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}))
 
 	if told, err := createWatch(callAs(t, pythonAgent, identity, keeper), alert(0)); status.Code(err) != codes.Unavailable {

@@ -11,7 +11,7 @@ An independent check of 0.4.0 at 5597492c, by a model that wrote none of its cod
 | New scenarios on its checker, with 483 logged faults beside those of the scripts that they reuse | 51 | |
 | `bench` at 10,000 to 20,000 requests a second, which overloaded it, with 42 faults and then a rebuild from five acceptors | 4 | 555,074 writes and 1,217,754 reads |
 
-The new scenarios are not in the repository. They covered:
+The new scenarios are [a patch](attempts/promise-check-12.patch), in which `-only n-stall-twin` shows the first finding. They covered:
 
 - **Reads** at every keeper after each acknowledged write, through 17 kinds of cut, delay, pause and restart, replacements of keepers, and twins.
 - **Site-b dead,** while acceptors fail and site-a's keepers lose their disks.

@@ -63,6 +63,7 @@ The README's [known issues](../../docs/known-issues.md) say what is left of thos
 - SL6, K28, [slow-reads-and-the-disk-bound](slow-reads-and-the-disk-bound.md): a keeper with slow reads, or an empty one to feed, passed its disk bound. Fixed, but for the next entry.
 - [one-reserve-for-many-shards](one-reserve-for-many-shards.md): each shard could spend a machine's whole reserve, and a leader rebuilt values onto a full disk. Fixed.
 - [what-the-ceiling-missed](what-the-ceiling-missed.md): a keeper still passed its disk bound by a few percent. Fixed, with the next entry.
+- [an-heir-at-its-disk-bound](an-heir-at-its-disk-bound.md): a standby that its ceiling held back seemed quick, and was handed the lead. Mostly fixed.
 - K28, [a-feed-that-fits](a-feed-that-fits.md): a standby was sent more than its disk bound had room for. Fixed.
 - [a-refill-that-filled-the-disk](a-refill-that-filled-the-disk.md): a standby with slow reads fetched values until a write failed. Fixed.
 - [a-cramped-leader-that-is-cut-off](a-cramped-leader-that-is-cut-off.md): a leader with no room kept the lead from keepers that it could not hear. Fixed.

@@ -155,11 +155,14 @@ impl Keeper {
                 >= self.settings.quorums.accept()
         };
         let behind = self.peers.committed() - self.log.committed().end();
+        // Its disk is idle, and seems quick. But recovery would write all that it lacks, past the bound.
+        let is_held_back = term.is_none() && behind > 0 && self.log.is_at_bound();
         Ability {
             works: !self.probe.is_hung() && !is_cramped,
             has_votes: has_quorum(false),
             takes_reads: reader.has_all_rows() && !reader.lacks_room_for_values(),
             is_current: behind <= self.settings.tuning.window_slots as u64
+                && !is_held_back
                 && !self.log.is_loading(&self.settings.machine),
             is_whole,
             takes_puts: !reader.usage().low_on_space && has_quorum(true),

@@ -26,9 +26,26 @@ On a quiet host, a build with only the links and cleaning took 366, 326 and 346 
 
 Reads are six times as quick, but **no cheaper.** Fewer of them now share each confirmation, which probably spends what the calls had saved.
 
+## On a quiet host
+
+810bffde beside 0d697c23, in turn, over 200,000 records. Each step of `blindlog bench` ran for 4 s, on one cluster for each round. The cores waited for the host for under 8 s in a round.
+
+| writes/s | 0d697c23 | 810bffde |
+|---|---|---|
+| 40,000: µs a write | 390; 403; 366 | **334; 326; 311** |
+| 40,000 | 35, 54; 35, 53; 35, 55 | 35, 54; 34, 47; 34, 55 |
+| 50,000 | 39, 64; 40, 65; 38, 57 | 36, 55; 35, 54; 35, 51 |
+| 60,000 | 56, 91; 53, 86; 49, 81 | 40, 66; 40, 66; 39, 66 |
+| 70,000 | 238, 651; 107, 495; 96, 500 | 57, 95; 59, 93; 54, 103 |
+| Thousands saved of 100,000 | 49; 58; 63 | 64; 65; 69 |
+| 40,000, beside 20,000 reads | 40, 66; 39, 61; 38, 57 | 36, 50; 34, 48; 34, 46 |
+| Those reads | 30, 48; 30, 46; 29, 40 | 6.6, 16; 5.8, 13; 5.7, 13 |
+
+Here a write takes 0.84 of the CPU that it did. Neither build held 50 ms at 50,000 on this VM, and only one run of six did at 40,000 without reads.
+
 ## The CPU of a write
 
-At 40,000 a second, from the middle run of each build.
+At 40,000 a second, from the middle run of each build on the busy host.
 
 | µs | 0d697c23 | 5597492c | the budget |
 |---|--:|--:|--:|

@@ -246,7 +246,7 @@ An independent check compared about 70 changed tests, oracles, mutants and promi
 | The test of a direct write that does not fit went with its code, but `Pump::write_now` has that case too. | **Weaker,** and open. |
 | `a_lease_that_arrives_late_has_run_out`, which is new, waits 75 ms and not 100. | **Open:** nothing asserts that the late lease arrives. |
 
-These were changed after that check, and nobody else has judged them:
+These were changed after that check. A second one read them, and judged each to be as strict or rightly replaced:
 
 - Three tests of watches that take away a quorum wait 0.2 s for the read leases to end, as five other tests do.
 - The runbook's test waits until an acceptor has stored the first configuration. It had killed all keepers a tenth of a second after the log began.

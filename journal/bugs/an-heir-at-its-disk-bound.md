@@ -14,3 +14,4 @@ We did not find what in this release made that more likely.
 
 - Such a standby still recovers past its bound if the leader dies, and no other keeper is better.
 - In one of the three failures the old leader was outrun after it gave way, and started over. A store has no ceiling until it has all rows.
+- A standby at its bound that is even one slot behind cannot relieve a slow leader.

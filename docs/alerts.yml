@@ -131,6 +131,13 @@ groups:
         annotations:
           summary: The audit trail may lack calls to {{ $labels.instance }}. That keeper has crashed or lost its disk, or the log took none of them for too long.
 
+      - alert: BlindlogAuditTrailFilling
+        expr: min by (shard) (blindlog_audit_discards_in_seconds) < 30 * 24 * 3600
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: In {{ $value | humanizeDuration }}, the audit trail of shard {{ $labels.shard }} must discard calls that are younger than audit_age. Raise audit_bytes.
+
       - alert: BlindlogCertificateExpiring
         expr: blindlog_certificate_expiry_seconds - time() < 30 * 24 * 3600
         labels: {severity: ticket}

@@ -14,6 +14,7 @@ tests:
       - {series: 'blindlog_backup_stale', values: 0x120}
       - {series: 'blindlog_requests_total{outcome="ok"}', values: 0+600x120}
       - {series: 'blindlog_certificate_expiry_seconds', values: 31536000x120}
+      - {series: 'blindlog_audit_discards_in_seconds{shard="0"}', values: 3000000x120}
     promql_expr_test:
       - {expr: &firing 'group by (alertname) (ALERTS{alertstate="firing"})', eval_time: 2h, exp_samples: []}
   - name: no keeper serves a shard
@@ -157,3 +158,10 @@ tests:
       - {expr: *firing, eval_time: 5m, exp_samples: []}
       - {expr: *firing, eval_time: 11m, exp_samples: [{labels: '{alertname="BlindlogAuditTrailIncomplete"}', value: 1}]}
       - {expr: *firing, eval_time: 75m, exp_samples: []}
+  - name: the audit trail has under 30 days of room
+    interval: 1m
+    input_series:
+      - *serving
+      - {series: 'blindlog_audit_discards_in_seconds{shard="0"}', values: 2500000x120}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 20m, exp_samples: [{labels: '{alertname="BlindlogAuditTrailFilling"}', value: 1}]}

@@ -32,6 +32,8 @@ pub struct Client {
     /// Status, compaction and changing this file. It opens no record by itself.
     #[serde(default)]
     pub admin: bool,
+    /// To search, follow and verify the audit trail, which `admin` may too.
+    pub(crate) audit: Option<bool>,
 }
 
 /// All keys that begin with one of some prefixes.
@@ -108,7 +110,11 @@ impl Client {
     pub(crate) fn administrator_alone() -> Vec<Self> {
         let all = Prefixes::from(vec![Prefix::Plain(String::new())]);
         let (name, put) = (ADMINISTRATOR.into(), Prefixes::default());
-        vec![Self { name, read: all.clone(), write: all, put, admin: true }]
+        vec![Self { name, read: all.clone(), write: all, put, admin: true, audit: None }]
+    }
+
+    pub fn may_audit(&self) -> bool {
+        self.admin || self.audit == Some(true)
     }
 
     /// With their keys in the file.

@@ -40,7 +40,7 @@ pub use layout::{Node, PublicKey, Role, Zone};
 pub use partition::Partitioning;
 pub use place::Place;
 pub use placement::{rebalance, with_shards};
-pub use plan::{Load, Plan};
+pub use plan::{Load, Plan, span};
 pub use protocol::{PROTOCOLS, is_upgraded};
 pub use revocations::{Revocation, node_subject};
 pub use rules::{SHARDS_MAX, Violation};

@@ -242,6 +242,15 @@ fn the_plan_for_larkspur() {
     assert_eq!(plan(&[]), include_str!("larkspur-plan.txt"));
 }
 
+#[test]
+fn a_plan_warns_of_a_thin_link_and_of_a_trail_that_is_too_small() {
+    let plan = |load| Plan::new(&parse(&edited(&[])), load).to_string();
+    let busy = plan(Load { link_megabits: 1000, reads_per_write: 3.0, ..Load::default() });
+    assert_says(&busy, &["1000 Mbit/s is too thin a link. A keeper needs", "It lasts 10.4 days"]);
+    let quiet = plan(Load { writes_per_second: 100, link_megabits: 1000, ..Load::default() });
+    assert!(!quiet.contains("WARNING"), "{quiet}");
+}
+
 /// Ten machines took 31, 10, 2 and 56 s. See `journal/plan.md`.
 #[test]
 fn a_plan_foretells_the_repairs_that_were_measured() {

@@ -20,6 +20,7 @@ pub struct Administration<'a> {
     pub api: &'a Api,
     pub shard: ShardId,
     permit: Permit<'a>,
+    need: Need<'static>,
     quota: &'a ConnectionQuota,
 }
 
@@ -30,10 +31,21 @@ impl Api {
         caller: &'a Caller,
         quota: &'a ConnectionQuota,
     ) -> Result<Administration<'a>, Status> {
-        let permit = self.gate.check(caller, Need::Administration).await?;
+        self.administer_with(Need::Administration, shard, caller, quota).await
+    }
+
+    /// For a call that takes less than an administrator's rights.
+    pub async fn administer_with<'a>(
+        &'a self,
+        need: Need<'static>,
+        shard: u32,
+        caller: &'a Caller,
+        quota: &'a ConnectionQuota,
+    ) -> Result<Administration<'a>, Status> {
+        let permit = self.gate.check(caller, need).await?;
         let shard = self.cluster.shards().get(shard as usize);
         let shard = shard.ok_or(errors::rejected(Rejection::SpansShards))?.id;
-        Ok(Administration { api: self, shard, permit, quota })
+        Ok(Administration { api: self, shard, permit, need, quota })
     }
 }
 
@@ -44,7 +56,7 @@ impl Administration<'_> {
         witness: &trail::Witness,
         encode: impl Fn(&mut Vec<u8>),
     ) -> Result<Answer, Status> {
-        let Self { api, shard, mut permit, quota } = self;
+        let Self { api, shard, mut permit, need, quota } = self;
         loop {
             let command = Command::new(quota.client, permit.version, |to| {
                 witness.encode(to);
@@ -56,7 +68,7 @@ impl Administration<'_> {
                 let response = reply.map_err(errors::rejected)?;
                 return Ok(Answer { shard, response, room: None });
             }
-            permit = api.gate.check_again(permit.caller, Need::Administration)?;
+            permit = api.gate.check_again(permit.caller, need)?;
         }
     }
 
@@ -66,12 +78,12 @@ impl Administration<'_> {
         self,
         read: impl FnOnce(&Snapshot) -> Result<Vec<u8>, Failure> + Send + 'static,
     ) -> Result<Answer, Status> {
-        let Self { api, shard, permit, quota } = self;
+        let Self { api, shard, permit, need, quota } = self;
         let room = Some(quota.short_reads.take(CHUNK.response_bytes).await?);
         let snapshot = api.host.read(shard).await.ok_or_else(errors::not_begun)?;
         let snapshot = snapshot.map_err(errors::refused)?;
         let response = off_thread(move || read(&snapshot)).await;
-        api.gate.check_again(permit.caller, Need::Administration)?;
+        api.gate.check_again(permit.caller, need)?;
         Ok(Answer { shard, response: response.map_err(errors::failed)?.into(), room })
     }
 

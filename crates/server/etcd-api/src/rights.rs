@@ -47,6 +47,8 @@ pub struct Caller {
 pub enum Need<'a> {
     Admission,
     Administration,
+    /// To read the audit trail.
+    Audit,
     /// To be granted one, or to renew or revoke its own.
     Lease,
     Request(&'a Request),
@@ -199,6 +201,7 @@ impl Need<'_> {
     fn check(self, client: &Client) -> Verdict {
         match self {
             Self::Admission => Ok(()),
+            Self::Audit => require(client.may_audit(), "audit"),
             Self::Lease => require(client.admin || !client.write.is_empty(), "hold leases"),
             Self::Administration | Self::Request(Request::Compact(_)) => {
                 require(client.admin, "administer")

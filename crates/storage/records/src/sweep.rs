@@ -53,6 +53,11 @@ impl Retention {
         Self { age, bytes, grows: self.grows || other.grows }
     }
 
+    /// The least that history may take beside so many bytes of current records.
+    pub fn room(&self, present_bytes: u64) -> u64 {
+        self.bytes.max(if self.grows { present_bytes / PEAK_DIVISOR } else { 0 })
+    }
+
     /// What it comes to in this store. A delete takes no new room, so history may also fill what the
     /// records took at their peak.
     pub(crate) fn at(self, tx: &mut Transaction) -> Result<Self, Error> {

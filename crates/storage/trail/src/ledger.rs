@@ -358,6 +358,25 @@ impl Extent {
         extent.map_err(|_| malformed())
     }
 
+    /// The head of the first page that is kept from `number` on.
+    pub fn head_from(&self, view: &impl View, number: u64) -> Result<Option<Head>> {
+        let mut rows = view.scan(&row_key(APPEND, number), Some(&row_key(APPEND, self.end)));
+        Ok(rows.next().transpose()?.and_then(|it| Some(Head::of(&it.1)?.0)))
+    }
+
+    /// The first number, from `number` on, whose page is kept and may have an event of `since_ms` or later.
+    pub fn first_since(&self, view: &impl View, number: u64, since_ms: u64) -> Result<u64> {
+        let (mut next, mut late) = (number.clamp(self.first, self.end), self.end);
+        while next < late && since_ms > 0 {
+            let middle = u64::midpoint(next, late);
+            match self.head_from(view, middle)?.is_some_and(|it| it.newest_ms < since_ms) {
+                true => next = middle + 1,
+                false => late = middle,
+            }
+        }
+        Ok(next)
+    }
+
     /// The pages before this have no owner, and lie side by side.
     pub fn unowned_end(&self) -> u64 {
         self.chains.begun_at.unwrap_or(self.end)

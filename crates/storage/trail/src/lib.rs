@@ -12,6 +12,7 @@
 mod account;
 mod event;
 mod filter;
+mod growth;
 mod ledger;
 mod page;
 mod queue;
@@ -24,6 +25,7 @@ mod witness;
 pub use event::{
     Action, Branch, Call, Ending, Event, Keys, Outcome, Tally, Touch, Touches, prefix_end,
 };
+pub use growth::bytes_per_second;
 pub use ledger::{APPEND, GIVE_UP, Ledger, Link, Retention, SEAL};
 pub use page::{PAGE_BYTES, Page, Who};
 pub use queue::{FOLD, QUEUE, Queue};

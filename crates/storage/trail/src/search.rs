@@ -96,21 +96,11 @@ impl Search {
         let rows = |pages: Range<u64>| {
             view.scan(&row_key(APPEND, pages.start), Some(&row_key(APPEND, pages.end)))
         };
-        let head = |from| {
-            let row = rows(from..extent.end).next().transpose()?;
-            Ok::<_, store::Error>(row.and_then(|it| Some(Head::of(&it.1)?.0)))
-        };
-        let (mut next, mut late) = (self.pages.start.clamp(extent.first, extent.end), extent.end);
-        while next < late && query.since_ms > 0 {
-            let middle = u64::midpoint(next, late);
-            match head(middle)?.is_some_and(|it| it.newest_ms < query.since_ms) {
-                true => next = middle + 1,
-                false => late = middle,
-            }
-        }
+        let next = extent.first_since(view, self.pages.start, query.since_ms)?;
+        let oldest = extent.head_from(view, extent.first)?;
         let found = Found {
             kept: extent.first..extent.end,
-            oldest_ms: head(extent.first)?.map_or(extent.newest_ms, |it| *it.label.times_ms.end()),
+            oldest_ms: oldest.map_or(extent.newest_ms, |it| *it.label.times_ms.end()),
             next,
             ..Found::default()
         };
@@ -281,11 +271,7 @@ impl<V: View> Walk<'_, V> {
     /// own if its keeper was slow to store it.
     fn note_discarded(&mut self, client: &str, last: &Label, time_ms: u64) {
         let who = Who { client: client.into(), key_id: 0 };
-        let touches = [Touch::new(Action::Administer, Keys::under(&[]))].into_iter().collect();
-        let event = encode(&Event {
-            call: Call { method: DISCARDED, touches, ..Call::default() },
-            ending: Ending { time_ms, ..Ending::default() },
-        });
+        let event = discarded(time_ms);
         let id = u128::from_le_bytes(*last.page.first_chunk().expect("it has 32 bytes"));
         let (label, _, page) = Page::compose("", id, &[(&who, &event)]);
         match self.query.purpose {
@@ -314,26 +300,25 @@ impl<V: View> Walk<'_, V> {
     }
 
     fn sift(&mut self, page: &[u8]) -> Option<()> {
-        let is_mark = is_mark(page);
-        let (query, mut page) = (self.query, postcard::from_bytes::<Page>(page).ok()?);
-        for (who, deflated) in std::mem::take(&mut page.sheets) {
-            let may_be_anyones = is_mark && who.client.is_empty();
-            if !may_be_anyones && query.client.as_ref().is_some_and(|it| *it != who.client) {
-                continue;
-            }
-            let mut matching = Vec::new();
-            for event in Event::all(&decompress_to_vec_with_limit(&deflated, SHEET_BYTES_MAX).ok()?)
-            {
-                let event = event.ok()?;
-                if let Some(event) = if is_mark { Some(event) } else { query.narrow(event) } {
-                    matching = postcard::to_extend(&event, matching).ok()?;
-                }
-            }
-            self.found_bytes += matching.len();
-            page.sheets.extend((!matching.is_empty()).then(|| (who, matching.into())));
-        }
+        let page = self.query.sift(page)?;
+        self.found_bytes += page.sheets.iter().map(|it| it.1.len()).sum::<usize>();
         self.found.pages.extend((!page.sheets.is_empty()).then_some(page));
         Some(())
+    }
+}
+
+impl Copied {
+    /// The page with only the events that match, as a search would find it. `None` if it is broken.
+    pub fn sift(&self, query: &Query) -> Option<Page> {
+        query.sift(postcard::take_from_bytes::<(u8, Label, &[u8])>(&self.command).ok()?.1)
+    }
+}
+
+impl Page {
+    /// Stands for calls of any client, up to `time_ms`, that can no longer be had.
+    pub fn of_gap(time_ms: u64) -> Self {
+        let sheets = vec![(Who::default(), discarded(time_ms).into())];
+        Self { keeper: String::new(), id: u128::from(time_ms) << u32::BITS, sheets }
     }
 }
 
@@ -341,6 +326,27 @@ impl Query {
     /// Of all pages.
     pub fn to(purpose: Purpose) -> Self {
         Self { purpose, ..Self::default() }
+    }
+
+    /// An encoded page with only the events that match, and not deflated.
+    fn sift(&self, page: &[u8]) -> Option<Page> {
+        let (is_mark, mut page) = (is_mark(page), postcard::from_bytes::<Page>(page).ok()?);
+        for (who, deflated) in std::mem::take(&mut page.sheets) {
+            let may_be_anyones = is_mark && who.client.is_empty();
+            if !may_be_anyones && self.client.as_ref().is_some_and(|it| *it != who.client) {
+                continue;
+            }
+            let mut matching = Vec::new();
+            for event in Event::all(&decompress_to_vec_with_limit(&deflated, SHEET_BYTES_MAX).ok()?)
+            {
+                let event = event.ok()?;
+                if let Some(event) = if is_mark { Some(event) } else { self.narrow(event) } {
+                    matching = postcard::to_extend(&event, matching).ok()?;
+                }
+            }
+            page.sheets.extend((!matching.is_empty()).then(|| (who, matching.into())));
+        }
+        Some(page)
     }
 
     fn covers(&self, first_ms: u64, last_ms: u64) -> bool {
@@ -354,6 +360,14 @@ impl Query {
             && self.covers(event.ending.time_ms, event.ending.time_ms);
         is_wanted.then_some(event)
     }
+}
+
+fn discarded(time_ms: u64) -> Vec<u8> {
+    let touches = [Touch::new(Action::Administer, Keys::under(&[]))].into_iter().collect();
+    encode(&Event {
+        call: Call { method: DISCARDED, touches, ..Call::default() },
+        ending: Ending { time_ms, ..Ending::default() },
+    })
 }
 
 /// Whether an encoded page is a [`DISCARDED`] event. Only those name no keeper.

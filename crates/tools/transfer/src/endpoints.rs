@@ -216,6 +216,11 @@ impl std::fmt::Display for Failed {
 
 impl Error for Failed {}
 
+/// Whether a call failed because no member could answer it, and not because it was refused.
+pub fn may_recover(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<Failed>().is_some_and(|it| may_pass(&it.status))
+}
+
 /// A status has a source if the connection failed, and none if the server sent it.
 fn may_pass(status: &Status) -> bool {
     status.source().is_some()

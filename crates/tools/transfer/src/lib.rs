@@ -24,7 +24,7 @@ mod writes;
 pub use self::trail::{flush_trail, flush_trail_of_leaver};
 pub use account::{Erased, Erasure, Erasures};
 pub use changes::changes_a_record;
-pub use endpoints::Tls;
+pub use endpoints::{Tls, may_recover};
 pub use etcd_proto::load_state::Phase;
 pub use etcd_proto::{KeyValue, LoadState};
 pub use landmark::{Landmark, OtherHistory};

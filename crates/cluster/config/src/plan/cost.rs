@@ -4,7 +4,7 @@ use std::fmt::{self, Formatter};
 
 use bytesize::ByteSize;
 
-use super::needs::{Load, Needs};
+use super::needs::{CALL_BYTES, Load, Needs};
 use crate::{Cluster, Node, Role};
 
 const MONTH_SECONDS: f64 = 30.4 * 86_400.0;
@@ -32,28 +32,43 @@ impl<'a> Cost<'a> {
         let (keepers, held) =
             (self.cluster.keepers().count() as f64, self.most_shards(Role::Keeper));
         let copies = shards[0].keepers.len() as f64;
-        if shards.len() == 1 {
+        // The busier direction, in normal service.
+        let keepers_rate = if shards.len() == 1 {
             writeln!(f, "  A keeper receives {}.", flow(rate))?;
+            let each = (dealt + (copies - 1.0) * rate) / copies;
             if self.needs.has_values {
-                let each = flow((dealt + (copies - 1.0) * rate) / copies);
-                writeln!(f, "  It sends {each}, if clients call all keepers evenly.")?;
+                writeln!(f, "  It sends {}, if clients call all keepers evenly.", flow(each))?;
             }
             writeln!(f, "  One that takes every call sends {}.", flow(dealt + rate))?;
+            rate.max(if self.needs.has_values { each } else { dealt + rate })
         } else {
             let leads = (shards.len() as f64 / keepers).ceil();
             // A keeper passes on the calls for shards that it does not hold.
             let passed = rate * (shards.len() as f64 - held) / keepers;
-            let sent = |leads| flow(leads * (dealt + (copies - 1.0) * rate) + passed);
+            let sent = |leads| leads * (dealt + (copies - 1.0) * rate) + passed;
             writeln!(
                 f,
                 "  If keys and clients are spread evenly, the busiest keeper has {held} shards:"
             )?;
             writeln!(f, "    it receives {};", flow(held * rate + passed))?;
-            writeln!(f, "    leading {leads} of them, it sends {};", sent(leads))?;
-            writeln!(f, "    leading all, as failures can make it, up to {}.", sent(held))?;
-        }
+            writeln!(f, "    leading {leads} of them, it sends {};", flow(sent(leads)))?;
+            writeln!(f, "    leading all, as failures can make it, up to {}.", flow(sent(held)))?;
+            sent(leads).max(held * rate + passed)
+        };
         let received = self.most_shards(Role::Acceptor) * self.needs.share * rate;
         writeln!(f, "  {} receives {}.", self.one(Role::Acceptor), flow(received))?;
+        let reads = writes_per_second as f64 * self.load.reads_per_write;
+        let answers = reads * record_bytes as f64 / keepers;
+        if answers > 0.0 {
+            writeln!(f, "  Answers to reads add {} to what a keeper sends.", flow(answers))?;
+        }
+        for (role, rate) in [(Role::Keeper, keepers_rate + answers), (Role::Acceptor, received)] {
+            if rate > self.needs.link_rate() {
+                let (link, needed) = (self.load.link_megabits, flow(rate));
+                let node = self.one(role);
+                writeln!(f, "  WARNING: {link} Mbit/s is too thin a link. {node} needs {needed}.")?;
+            }
+        }
         if !self.needs.has_values {
             let least = size(self.cluster.tuning.separate_value_bytes as f64);
             writeln!(
@@ -97,9 +112,32 @@ impl<'a> Cost<'a> {
             "  {} needs {disk} of disk, and under 500 MB of memory.",
             self.one(Role::Acceptor)
         )?;
+        // A standby must be able to lead, and two keepers to take the calls of three.
+        let keepers = self.cluster.keepers().count() as f64;
+        let led = (self.cluster.shards().len() as f64 / (keepers - 1.0)).ceil().min(held);
+        let keeper = needs.keeper_cores(held, led, 1.0 / (keepers - 1.0));
+        let acceptor = needs.acceptor_cores(self.most_shards(Role::Acceptor));
         let history = size(needs.history_bytes() * self.cluster.shards().len() as f64);
         let reach = span(needs.history_time());
-        writeln!(f, "  That allows for {history} of history: {reach} at the mean rate.")
+        writeln!(f, "  That allows for {history} of history: {reach} at the mean rate.")?;
+        writeln!(f, "  At the peak, a keeper needs {keeper} cores, and an acceptor {acceptor}.")
+    }
+
+    fn trail(&self, f: &mut Formatter) -> fmt::Result {
+        let (needs, age) = (&self.needs, self.cluster.tuning.audit_age.as_secs_f64());
+        let calls = self.load.mean() as f64 * (1.0 + self.load.reads_per_write);
+        writeln!(f, "\nAudit trail, for a mean of {calls:.0} calls/s of {CALL_BYTES} bytes")?;
+        let (room, rate) = (needs.trail_room(self.cluster.audit_bytes_floor()), needs.trail_rate());
+        let (lasts, each) = (span((room / rate).min(age)), size(room));
+        writeln!(
+            f,
+            "  It lasts {lasts}, in the {each} that a shard gives it besides its records."
+        )?;
+        if room < rate * age {
+            let (age, needed) = (span(age), size(rate * age));
+            writeln!(f, "  WARNING: audit_age is {age}. For that, audit_bytes must be {needed}.")?;
+        }
+        Ok(())
     }
 
     fn repairs(&self, f: &mut Formatter) -> fmt::Result {
@@ -149,12 +187,14 @@ impl fmt::Display for Cost<'_> {
         self.links(f)?;
         self.providers(f)?;
         self.machines(f)?;
+        self.trail(f)?;
         self.repairs(f)?;
         writeln!(f, "\nThese are extrapolated from smaller clusters, for keys of about 30 bytes.")
     }
 }
 
-fn span(seconds: f64) -> String {
+/// A length of time, in the unit that suits it.
+pub fn span(seconds: f64) -> String {
     match seconds / 60.0 {
         ..1.5 => format!("{:.0} s", seconds.ceil()),
         minutes @ ..90.0 => format!("{minutes:.0} min"),

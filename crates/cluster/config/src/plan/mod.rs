@@ -9,6 +9,7 @@ use std::time::Duration;
 use itertools::Itertools;
 
 use cost::Cost;
+pub use cost::span;
 pub use needs::Load;
 
 use crate::{Cluster, Node, Role, Spelling, Zone, rules};

@@ -16,6 +16,20 @@ const VALUE_OVERHEAD_BYTES: f64 = 135.0;
 /// For each record: filters and fences in two trees, and the list of live values.
 const KEEPER_BYTES_PER_RECORD: f64 = 12.0;
 
+/// In the audit trail, for a busy client whose keys hold a UUID.
+pub const CALL_BYTES: f64 = 36.0;
+
+/// CPU seconds for a write of 8 KiB: at each keeper, more at the leader, and at each acceptor.
+const KEEPER_WRITE_SECONDS: f64 = 80e-6;
+const LEADER_WRITE_SECONDS: f64 = 30e-6;
+const ACCEPTOR_WRITE_SECONDS: f64 = 8e-6;
+/// For a read, at the keeper that takes it.
+const READ_SECONDS: f64 = 170e-6;
+/// The part of those that goes with a record's size. Records of 836 bytes take three fifths as much.
+const PART_BY_SIZE: f64 = 0.45;
+/// The slowest requests suffer once cores are busier than this.
+const CORE_USE_MAX: f64 = 0.6;
+
 /// Probes and heartbeats, in bytes a second to each acceptor.
 const IDLE_RATE: f64 = 20e3;
 /// Under any load it is sent this much more for slots, and answers with as much.
@@ -36,6 +50,7 @@ pub struct Load {
     pub writes_per_second: u64,
     /// Over a month. Unless given, a tenth of the peak.
     pub mean_writes_per_second: Option<u64>,
+    pub reads_per_write: f64,
     pub record_bytes: u64,
     /// The size of all current records together.
     pub live_bytes: u64,
@@ -49,6 +64,7 @@ impl Default for Load {
         Self {
             writes_per_second: 40_000,
             mean_writes_per_second: None,
+            reads_per_write: 0.0,
             record_bytes: 8192,
             live_bytes: 2_000_000_000_000,
             link_megabits: 10_000,
@@ -109,6 +125,17 @@ impl<'a> Needs<'a> {
         self.history_bytes() / (self.mean_writes() * self.write_bytes()).max(1.0)
     }
 
+    /// What the audit trail may take. `floor` is the least by default.
+    pub fn trail_room(&self, floor: u64) -> f64 {
+        let unless_given = ((self.stored_bytes() + self.history_bytes()) / 4.0).max(floor as f64);
+        self.tuning.audit_bytes.map_or(unless_given, |it| it as f64)
+    }
+
+    /// How fast it grows at the mean rate.
+    pub fn trail_rate(&self) -> f64 {
+        self.mean_writes() * (1.0 + self.load.reads_per_write) * CALL_BYTES
+    }
+
     /// The bound of a keeper's log.
     pub fn log_bytes(&self) -> f64 {
         let live = self.stored_bytes() + self.history_bytes();
@@ -123,6 +150,23 @@ impl<'a> Needs<'a> {
     pub fn keeper_memory(&self, shards_held: f64) -> f64 {
         let for_records = shards_held * self.versions() * KEEPER_BYTES_PER_RECORD;
         (self.tuning.cache_bytes + KEEPER_BASE_BYTES) as f64 + for_records
+    }
+
+    /// At the peak, for a keeper that holds and leads so many shards, and takes this part of all calls.
+    pub fn keeper_cores(&self, held: f64, led: f64, calls: f64) -> f64 {
+        let reads = calls * self.shards * self.load.reads_per_write;
+        self.cores(held * KEEPER_WRITE_SECONDS + led * LEADER_WRITE_SECONDS + reads * READ_SECONDS)
+    }
+
+    pub fn acceptor_cores(&self, held: f64) -> f64 {
+        self.cores(held * 3.0 * self.share * ACCEPTOR_WRITE_SECONDS)
+    }
+
+    /// For `seconds` of CPU with each write to one shard. One more is for what a node does unasked.
+    fn cores(&self, seconds: f64) -> f64 {
+        let by_size = 1.0 + PART_BY_SIZE * (self.load.record_bytes as f64 / 8192.0 - 1.0);
+        let busy = self.load.writes_per_second as f64 / self.shards * seconds * by_size;
+        (busy / CORE_USE_MAX).ceil() + 1.0
     }
 
     /// These four are for an idle cluster. A machine's shards take turns on its link.
@@ -159,7 +203,7 @@ impl<'a> Needs<'a> {
         self.versions() * self.write_bytes() / rate_max.min(self.link_rate() / link_bytes_per_byte)
     }
 
-    fn link_rate(&self) -> f64 {
+    pub fn link_rate(&self) -> f64 {
         LINK_EFFICIENCY * self.load.link_megabits as f64 * 1e6 / 8.0
     }
 

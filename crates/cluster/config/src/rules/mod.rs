@@ -54,11 +54,18 @@ fn violations(layout: &Layout, quorums: Quorums, spelling: Spelling) -> Vec<Viol
     if layout.spread.is_some() && layout.partition_depth.is_some() {
         found.push(Violation::SpreadAndDepth);
     }
-    if layout.tuning.confirm_reads.is_some() && !crate::is_upgraded(layout.protocol) {
-        found.push(Violation::NeedsUpgrade("confirm_reads"));
-    }
+    new_settings_wait_for_the_upgrade(layout, &mut found);
     tables::shards_are_complete(layout, quorums, &mut found);
     found
+}
+
+fn new_settings_wait_for_the_upgrade(layout: &Layout, found: &mut Vec<Violation>) {
+    let keys = [
+        ("confirm_reads", layout.tuning.confirm_reads.is_some()),
+        ("audit", layout.clients.iter().any(|it| it.audit.is_some())),
+    ];
+    let set = keys.into_iter().filter(|it| it.1 && !crate::is_upgraded(layout.protocol));
+    found.extend(set.map(|(key, _)| Violation::NeedsUpgrade(key)));
 }
 
 fn names_are_distinct(layout: &Layout, spelling: Spelling, found: &mut Vec<Violation>) {

@@ -21,6 +21,7 @@ use trail::{Action, Ending, Keys, Outcome, Purpose, Search};
 use crate::answer::Answer;
 use crate::connection::Connection;
 use crate::errors;
+use crate::rights::Need;
 pub use calls::{User, ending, ending_of_kv, unless_failed};
 pub use queue::try_to_fold_all;
 pub use scribe::{Flushes, Scribe};
@@ -50,7 +51,8 @@ impl Connection {
     }
 
     pub async fn flush_trail(&self, request: TrailRequest) -> Result<Answer, Status> {
-        self.api.gate.check(&self.caller, crate::rights::Need::Administration).await?;
+        let need = if request.is_leaving { Need::Administration } else { Need::Audit };
+        self.api.gate.check(&self.caller, need).await?;
         let host = &self.api.host;
         let folds = join_all(host.shards().into_keys().map(|shard| queue::fold_all(host, shard)));
         let flush = async {
@@ -70,7 +72,8 @@ impl Connection {
     /// A search that shows anything is recorded itself. Copying is recorded once for each connection,
     /// or a backup would follow its own calls for ever.
     pub async fn search_trail(&self, request: TrailRequest, user: &User) -> Result<Answer, Status> {
-        let shard = self.api.administer(request.shard, &self.caller, &self.quota).await?;
+        let Self { api, caller, quota, .. } = self;
+        let shard = api.administer_with(Need::Audit, request.shard, caller, quota).await?;
         let search: Search = postcard::from_bytes(&request.search)
             .or(Err(errors::rejected(Rejection::Malformed)))?;
         if search.query.purpose == Purpose::Copy {
@@ -85,8 +88,9 @@ impl Connection {
             if !found.pages.is_empty()
                 || !found.copies.is_empty() && !has_copied.swap(true, Relaxed)
             {
-                let touch =
-                    trail::Touch::new(Action::Administer, Keys::under(&search.query.prefix));
+                // The one event stands for every later copy too, whatever that asks for.
+                let prefix = if found.copies.is_empty() { &search.query.prefix[..] } else { &[] };
+                let touch = trail::Touch::new(Action::Administer, Keys::under(prefix));
                 book.begin(&user.call("Search", address, [touch])).end(Ending::of(Outcome::Ok));
             }
             let found = postcard::to_stdvec(&found).expect("a Vec has room").into();

@@ -94,7 +94,9 @@ fn write(cluster: &Cluster, holder: &str) -> Result<()> {
     let folder = path(cluster, holder);
     folders::create(&folder, folders::PRIVATE)?;
     let role = cluster.node(holder).map(|node| node.role);
-    let administers = cluster.client(holder).is_some_and(|client| client.admin);
+    // An auditor is told where the keepers are, and like an acceptor not what clients may do.
+    let client = cluster.client(holder).filter(|client| client.may_audit());
+    let file_of = role.or(client.map(|it| if it.admin { Role::Keeper } else { Role::Acceptor }));
     let (fits_role, copies) = (fits_role(cluster, holder)?, copies(cluster, holder));
     // It may have had another role, or more rights, when its bundle was last written.
     for file in managed_files(cluster, holder)? {
@@ -102,7 +104,7 @@ fn write(cluster: &Cluster, holder: &str) -> Result<()> {
             fs::remove_file(file)?;
         }
     }
-    if role.is_none() && !administers && folders::exists(&folder.join("cluster.toml"))? {
+    if file_of.is_none() && folders::exists(&folder.join("cluster.toml"))? {
         fs::remove_file(folder.join("cluster.toml"))?;
     }
     if !fits_role {
@@ -116,7 +118,7 @@ fn write(cluster: &Cluster, holder: &str) -> Result<()> {
         write_authorities_for_openssl(cluster, &folder.join("pki/ca-openssl.crt"))?;
     }
 
-    if let Some(role) = role.or(administers.then_some(Role::Keeper)) {
+    if let Some(role) = file_of {
         put(&folder.join("cluster.toml"), &cluster.text_for(role), 0o644)?;
     }
     if role.is_some() {

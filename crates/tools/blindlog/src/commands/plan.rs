@@ -19,6 +19,9 @@ pub struct Args {
     /// The mean rate over a month, for traffic and history [default: a tenth of the peak]
     #[arg(long, value_name = "N")]
     mean_writes_per_second: Option<u64>,
+    /// How many reads come with each write, for cores and the audit trail
+    #[arg(long, value_name = "N", default_value_t = Load::default().reads_per_write)]
+    reads_per_write: f64,
     /// The size of a typical record
     #[arg(long, value_name = "SIZE", default_value_t = ByteSize(Load::default().record_bytes))]
     record_size: ByteSize,
@@ -32,6 +35,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     ensure!(args.record_size.0 > 0, "--record-size must be more than 0");
+    ensure!((0.0..=1e9).contains(&args.reads_per_write), "--reads-per-write must be 0 or more");
     ensure!(args.link_speed > 0, "--link-speed must be more than 0");
     ensure!(
         args.mean_writes_per_second <= Some(args.writes_per_second),
@@ -41,6 +45,7 @@ pub fn run(args: Args) -> Result<()> {
     let load = Load {
         writes_per_second: args.writes_per_second,
         mean_writes_per_second: args.mean_writes_per_second,
+        reads_per_write: args.reads_per_write,
         link_megabits: args.link_speed,
         record_bytes: args.record_size.0,
         live_bytes: args.live_size.map_or(Load::default().live_bytes, |size| size.0),

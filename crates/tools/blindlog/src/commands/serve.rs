@@ -120,7 +120,9 @@ async fn play_role(cluster: Cluster, node: &Node, threads: usize, disk_key: Sour
                     return Ok(());
                 }
             }
-            tokio::spawn(crate::health::history::follow(keeper.clone()));
+            let identity = keeper.identity().clone();
+            let retentions = move || (retention(&identity), trail_retention(&identity));
+            tokio::spawn(crate::health::history::follow(keeper.clone(), retentions));
             let mut retired = std::pin::pin!(async {
                 stop_request.await;
                 let asked_at = tokio::time::Instant::now();

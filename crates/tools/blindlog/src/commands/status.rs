@@ -124,6 +124,8 @@ fn show(census: &Census, file: Option<FileState>, as_json: bool) -> Result<()> {
         }
         report.shards[0].under_way().for_each(|work| say(format!("\nUnder way: {work}.")));
     }
+    let forecast = report.shards.iter().filter_map(|it| it.forecast).reduce(|a, b| a.worst(b));
+    forecast.into_iter().for_each(|it| say(format!("\n{}", it.describe())));
     let backups = report.shards.iter().filter_map(|it| it.backup);
     if let Some(backup) = backups.min_by_key(|it| (!it.stale, it.through_ms)) {
         say(format!("\n{}", backup.describe()));

@@ -7,6 +7,7 @@
 
 pub mod backups;
 pub mod census;
+pub mod forecast;
 pub mod history;
 pub mod moves;
 pub mod overview;

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::health::backups::BackupReport;
 use crate::health::census::{Answer, Census};
+use crate::health::forecast::Forecast;
 use crate::health::moves::MoveUnderWay;
 use crate::health::overview::Overview;
 use crate::health::survey::{Seen, State, Survey};
@@ -82,6 +83,7 @@ pub struct ShardReport {
     pub site_key_change: Option<String>,
     pub history: Option<records::History>,
     pub backup: Option<BackupReport>,
+    pub forecast: Option<Forecast>,
     /// Its members. During a replacement, two have the same name.
     pub nodes: Vec<MemberReport>,
 }
@@ -200,6 +202,7 @@ impl ShardReport {
             pass: survey.describe_pass(),
             history: survey.history(),
             backup: survey.backup(),
+            forecast: survey.forecast(),
             site_key_change: survey.describe_key_change(),
             nodes: survey.nodes.iter().map(member).collect(),
         }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::health::backups::BackupReport;
 use crate::health::census::{Answer, Census, is_blank};
+use crate::health::forecast::Forecast;
 
 pub struct Survey<'a> {
     pub cluster: &'a Cluster,
@@ -104,6 +105,10 @@ impl<'a> Survey<'a> {
 
     pub fn backup(&self) -> Option<BackupReport> {
         serde_json::from_value(self.leaders_history()?.get("backup")?.clone()).ok()
+    }
+
+    pub fn forecast(&self) -> Option<Forecast> {
+        serde_json::from_value(self.leaders_history()?.get("forecast")?.clone()).ok()
     }
 
     fn leaders_history(&self) -> Option<serde_json::Value> {

@@ -27,6 +27,13 @@ const HELP: &[(&str, &str)] = &[
         "audit_start_seconds",
         "The time at which the audit trail begins, since 1970. 0 if it is empty.",
     ),
+    ("history_lasts_seconds", "How far back history will reach, at the present rate."),
+    ("audit_lasts_seconds", "How far back the audit trail will reach, at the last day's rate."),
+    ("audit_room_bytes", "What the audit trail may take."),
+    (
+        "audit_discards_in_seconds",
+        "Until the trail must discard a call that is younger than audit_age. A century if never.",
+    ),
     ("backup_end_seconds", "The time that the backup reaches, since 1970. 0 if there is none."),
     ("backup_stale", "Whether there is a backup, and it is older than its --stale-after."),
     // Of this node's own shards.
@@ -118,7 +125,15 @@ impl Gauges {
                 ("backup_end_seconds", shard.backup.map_or(0, |it| it.through_ms.0 / 1000)),
                 ("backup_stale", shard.backup.is_some_and(|it| it.stale).into()),
             ];
-            let values = values.into_iter().chain(history).chain(backup);
+            let forecast = shard.forecast.iter().flat_map(|it| {
+                [
+                    ("history_lasts_seconds", it.history_lasts_seconds),
+                    ("audit_lasts_seconds", it.audit_lasts_seconds),
+                    ("audit_room_bytes", it.audit_room_bytes),
+                    ("audit_discards_in_seconds", it.audit_discards_in_seconds),
+                ]
+            });
+            let values = values.into_iter().chain(history).chain(backup).chain(forecast);
             self.set(&[("shard", &shard.id.to_string())], values);
         }
     }

@@ -10,6 +10,7 @@ use std::net::IpAddr;
 use anyhow::Result;
 use backup::Time;
 use config::KeyId;
+use rustix::io::Errno;
 use serde::Serialize;
 use trail::{Action, Event, Keys, Outcome, Page, Tally, Touch, Who};
 
@@ -131,6 +132,21 @@ impl Lines {
     pub fn finish(mut self) -> Result<()> {
         self.print_down_to(0)?;
         Ok(self.out.flush()?)
+    }
+
+    /// Prints all that waits. If stdout is a file, its disk then has that.
+    pub fn sync(&mut self) -> Result<()> {
+        self.print_down_to(0)?;
+        self.out.flush()?;
+        // A page that is stored twice follows its first copy closely.
+        if self.pages.len() > SORTED_MAX {
+            self.pages.clear();
+        }
+        match rustix::fs::fsync(self.out.get_ref()) {
+            // A pipe, a socket or a terminal.
+            Err(Errno::INVAL | Errno::ROFS) => Ok(()),
+            outcome => Ok(outcome?),
+        }
     }
 
     fn print_down_to(&mut self, left: usize) -> Result<()> {

@@ -1,9 +1,10 @@
-//! `blindlog audit`: prints who did what, as JSON lines, or checks that the trail is whole.
+//! `blindlog audit`: prints who did what, as JSON lines, once or as it happens, or checks that the trail is whole.
 
+mod follow;
 mod lines;
 mod seal;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -12,8 +13,9 @@ use clap::builder::NonEmptyStringValueParser;
 use config::Cluster;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt};
+use net::pki;
 use trail::{Found, Purpose, Query};
-use transfer::{Source, flush_trail};
+use transfer::{Source, Tls, flush_trail};
 
 use crate::admin::latest::latest;
 use lines::Lines;
@@ -23,7 +25,7 @@ const FETCH_PATIENCE: Duration = Duration::from_secs(8);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The administrator's cluster.toml, with pki/ beside it
+    /// The cluster.toml of an auditor or an administrator, with pki/ beside it
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
     /// Only calls that named a key which begins with this, or a range that has such keys
@@ -41,6 +43,12 @@ pub struct Args {
     /// Only up to this time
     #[arg(long, value_name = "TIME", value_parser = time)]
     until: Option<Time>,
+    /// Go on printing calls as they are stored, until it is stopped
+    #[arg(long, conflicts_with_all = ["until", "verify"])]
+    follow: bool,
+    /// Keep its place in this file, and go on from there the next time
+    #[arg(long, value_name = "FILE", requires = "follow")]
+    cursor: Option<PathBuf>,
     /// Print no calls: check every byte of the trail, and print a seal to keep elsewhere
     #[arg(long, conflicts_with_all = ["prefix", "client", "user", "since", "until"])]
     verify: bool,
@@ -50,19 +58,22 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let Args { config, prefix, client, user, since, until, verify, seal } = args;
+    let Args { config, prefix, client, user, since, until, follow, cursor, verify, seal } = args;
     ensure!(until.is_none() || since <= until, "--since is later than --until");
-    let file = Cluster::load(&config)?;
-    let cluster = latest(&file, FETCH_PATIENCE).await.unwrap_or_else(|error| {
-        eprintln!("The latest calls to any keeper that this file lacks may be missing: {error:#}.");
-        file
-    });
+    let cluster = with_latest_keepers(&config).await?;
     let shards = Source::of_each_shard(&cluster)?;
-    flush_trail(&cluster, |note| eprintln!("{note}")).await;
+    let note = |note| eprintln!("{note}");
+    match is_administrator(&cluster)? {
+        _ if follow => {}
+        true => flush_trail(&cluster, note).await,
+        false => Source::of_cluster(&cluster)?.flush_trail(Some(&Tls::of(&cluster)), note).await?,
+    }
     if verify {
         return seal::verify(&shards, seal).await;
     }
-    if let Some(name) = client.as_ref().filter(|name| cluster.client(name).is_none()) {
+    if let Some(name) = client.as_ref().filter(|name| cluster.client(name).is_none())
+        && !config::is_without_rights(cluster.text())
+    {
         eprintln!("cluster.toml has no client named {name:?} now.");
     }
     let query = Query {
@@ -73,6 +84,9 @@ pub async fn run(args: Args) -> Result<()> {
         until_ms: until.map(|it| it.0),
         purpose: Purpose::Events,
     };
+    if follow {
+        return follow::follow(cluster, &query, cursor.as_deref()).await;
+    }
     match print(&shards, &query).await {
         // As after `| head`.
         Err(error)
@@ -83,6 +97,23 @@ pub async fn run(args: Args) -> Result<()> {
         }
         outcome => outcome,
     }
+}
+
+/// An auditor may not fetch the committed file, and so goes by its own.
+async fn with_latest_keepers(config: &Path) -> Result<Cluster> {
+    let file = Cluster::load(config)?;
+    if !is_administrator(&file)? {
+        return Ok(file);
+    }
+    Ok(latest(&file, FETCH_PATIENCE).await.unwrap_or_else(|error| {
+        eprintln!("The latest calls to any keeper that this file lacks may be missing: {error:#}.");
+        file
+    }))
+}
+
+fn is_administrator(file: &Cluster) -> Result<bool> {
+    let own = pki::identity_of(file, pki::CLIENT)?;
+    Ok(file.client(own.bearer.name()).is_some_and(|it| it.admin))
 }
 
 /// It always reads on in the shard that is furthest back.

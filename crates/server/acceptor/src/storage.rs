@@ -235,10 +235,9 @@ impl Storage {
                 for share in shares {
                     let end = self.log.span().end + self.unwritten.len() as u64;
                     assert_eq!(share.tag.slot.0, end, "the log is contiguous");
-                    for Fragment { address, body, .. } in &share.fragments {
-                        self.new_fragments.append(*address, &[body])?;
-                        self.appended_bytes += body.len() as u64;
-                    }
+                    let fragments = share.fragments.iter().map(|it| (it.address, &it.body[..]));
+                    self.appended_bytes += fragments.clone().map(|it| it.1.len() as u64).sum::<u64>();
+                    self.new_fragments.append_all(fragments)?;
                     self.unwritten.push(Entry::encode(share, watermarks));
                 }
             }
@@ -276,12 +275,8 @@ impl Storage {
         // Damage that is found from now on is reported anew.
         self.share_reader.note_complete(slots);
         let absent = self.share_reader.fragments.absent(&addresses)?;
-        for Fragment { address, body, .. } in fragments {
-            if absent.binary_search(address).is_ok() {
-                self.old_fragments.append(*address, &[body])?;
-            }
-        }
-        Ok(())
+        let lacked = fragments.iter().filter(|it| absent.binary_search(&it.address).is_ok());
+        Ok(self.old_fragments.append_all(lacked.map(|it| (it.address, &it.body[..])))?)
     }
 
     fn only_fills_gap(&self, writes: &[Write]) -> bool {

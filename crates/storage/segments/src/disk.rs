@@ -146,6 +146,11 @@ pub trait File: Send + Sync {
     /// Writes whole blocks, fastest from memory that is aligned like them.
     fn write_at(&self, offset: u64, blocks: &[u8]) -> io::Result<()>;
 
+    /// Like [`File::write_cached`], for the concatenation of `pieces`, which may lie anywhere.
+    fn write_gathered(&self, offset: u64, pieces: &[&[u8]]) -> io::Result<()> {
+        self.write_cached(offset, &pieces.concat())
+    }
+
     /// Like [`File::write_at`], but it need not wait for the device.
     fn write_cached(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
         self.write_at(offset, blocks)

@@ -33,7 +33,7 @@ impl Salt {
     /// `context` says what the bytes were written for, such as a file and an offset.
     pub fn mac(self, context: &[u64], bytes: &[u8]) -> [u8; MAC_BYTES] {
         let mut hasher = SipHasher24::new_with_keys(self.0, 0);
-        context.iter().for_each(|word| hasher.write(&word.to_le_bytes()));
+        context.iter().for_each(|word| hasher.write_u64(*word));
         hasher.write(bytes);
         hasher.finish().to_le_bytes()
     }

@@ -6,10 +6,15 @@ use std::sync::Arc;
 
 use crate::{Disk, File, WriteBuffer};
 
+/// Fewer are copied into the buffer, where the journal can take them from.
+const GATHERED_BLOCKS_MIN: usize = 16;
+
 pub struct FileWriter {
     file: Option<Arc<dyn File>>,
     block_bytes: usize,
     written_bytes: u32,
+    /// Of a cached file with [limited](FileWriter::limit_writes) writes: the device has been given this many.
+    written_back_bytes: u32,
     buffer: WriteBuffer,
     buffered_bytes: usize,
     write_bytes_max: usize,
@@ -30,6 +35,7 @@ impl FileWriter {
             file: Some(file),
             block_bytes: disk.block_bytes(),
             written_bytes: 0,
+            written_back_bytes: 0,
             buffer: disk.write_buffer()?,
             buffered_bytes: 0,
             write_bytes_max: usize::MAX,
@@ -53,7 +59,7 @@ impl FileWriter {
     /// Keeps the buffer, which is slow to make, and drops what is in it.
     pub fn switch_to(&mut self, file: Arc<dyn File>) {
         (self.file, self.written_bytes, self.buffered_bytes) = (Some(file), 0, 0);
-        (self.synced_bytes, self.reserved_bytes) = (0, 0);
+        (self.synced_bytes, self.reserved_bytes, self.written_back_bytes) = (0, 0, 0);
         self.note_committed();
     }
 
@@ -71,19 +77,34 @@ impl FileWriter {
         self.written_bytes + self.buffered_bytes as u32
     }
 
-    pub fn put(&mut self, mut bytes: &[u8]) -> io::Result<()> {
-        self.checksum.iter_mut().for_each(|checksum| checksum.update(bytes));
-        loop {
-            let end = self.write_bytes_max.clamp(self.padded_bytes(), self.buffer.len());
-            let mut room = &mut self.buffer[self.buffered_bytes..end];
-            let count = room.write(bytes)?;
-            self.buffered_bytes += count;
-            bytes = &bytes[count..];
-            if bytes.is_empty() {
-                return Ok(());
-            }
-            self.write_buffer()?;
+    pub fn put(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.put_all(&[bytes])
+    }
+
+    /// Many bytes for a [cached](File::is_cached) file go there from where they lie, all but the
+    /// last part of a block. A direct write needs them in the buffer.
+    pub fn put_all(&mut self, pieces: &[&[u8]]) -> io::Result<()> {
+        if let Some(checksum) = &mut self.checksum {
+            pieces.iter().for_each(|piece| checksum.update(piece));
         }
+        let bytes: usize = pieces.iter().map(|piece| piece.len()).sum();
+        if bytes < GATHERED_BLOCKS_MIN * self.block_bytes || !self.file().is_cached() {
+            return pieces.iter().try_for_each(|piece| self.copy_in(piece));
+        }
+        let whole_bytes = (self.buffered_bytes + bytes) / self.block_bytes * self.block_bytes;
+        let (mut gathered, mut rest) = (Vec::with_capacity(pieces.len() + 1), Vec::new());
+        gathered.push(&self.buffer[..self.buffered_bytes]);
+        let mut room = whole_bytes - self.buffered_bytes;
+        for piece in pieces {
+            let (now, later) = piece.split_at(room.min(piece.len()));
+            room -= now.len();
+            gathered.extend(Some(now).filter(|it| !it.is_empty()));
+            rest.extend(Some(later).filter(|it| !it.is_empty()));
+        }
+        self.file().write_gathered(self.written_bytes.into(), &gathered)?;
+        self.buffered_bytes = 0;
+        self.note_written(whole_bytes)?;
+        rest.into_iter().try_for_each(|piece| self.copy_in(piece))
     }
 
     /// Pads with zeros to a fresh block, so that a later torn write cannot reach what is synced.
@@ -169,18 +190,41 @@ impl FileWriter {
         padded_bytes
     }
 
+    fn copy_in(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        loop {
+            let end = self.write_bytes_max.clamp(self.padded_bytes(), self.buffer.len());
+            let mut room = &mut self.buffer[self.buffered_bytes..end];
+            let count = room.write(bytes)?;
+            self.buffered_bytes += count;
+            bytes = &bytes[count..];
+            if bytes.is_empty() {
+                return Ok(());
+            }
+            self.write_buffer()?;
+        }
+    }
+
     fn write_buffer(&mut self) -> io::Result<()> {
         let padded_bytes = self.pad();
-        let file = self.file.as_ref().expect("it has a file");
-        for piece in self.buffer[..padded_bytes].chunks(self.write_bytes_max) {
-            let start = self.written_bytes.into();
-            file.write_at(start, piece)?;
-            self.written_bytes += piece.len() as u32;
-            if self.write_bytes_max < usize::MAX && file.is_cached() {
-                file.write_back(start..self.written_bytes.into())?;
-            }
+        for start in (0..padded_bytes).step_by(self.write_bytes_max) {
+            let bytes = self.write_bytes_max.min(padded_bytes - start);
+            self.file().write_at(self.written_bytes.into(), &self.buffer[start..][..bytes])?;
+            self.note_written(bytes)?;
         }
         self.buffered_bytes = 0;
+        Ok(())
+    }
+
+    /// If writes are limited, the cache passes them on in pieces of that size, and not all at the next sync.
+    fn note_written(&mut self, bytes: usize) -> io::Result<()> {
+        self.written_bytes += bytes as u32;
+        while (self.written_bytes - self.written_back_bytes) as usize >= self.write_bytes_max
+            && self.file().is_cached()
+        {
+            let start = self.written_back_bytes;
+            self.written_back_bytes += self.write_bytes_max as u32;
+            self.file().write_back(start.into()..self.written_back_bytes.into())?;
+        }
         Ok(())
     }
 }

@@ -93,10 +93,11 @@ impl ValueFiles {
         values: impl Iterator<Item = &'a Value>,
         to: &mut Appender,
     ) -> Result<()> {
+        let mut encoded = Vec::new();
         for Value { address, body } in values {
-            to.append(*address, &[&self.format.encode(body.as_bytes()[..].into())?])?;
+            encoded.push((*address, self.format.encode(body.as_bytes()[..].into())?));
         }
-        Ok(())
+        Ok(to.append_all(encoded.iter().map(|(address, payload)| (*address, &payload[..])))?)
     }
 
     pub fn mark(&self) -> Mark {

@@ -9,7 +9,7 @@ use segments::{Companion, FileWriter, Log, Result, Salt};
 
 use crate::Values;
 use crate::file::ValueFile;
-use crate::format::{self, Cell};
+use crate::format::{self, Cell, Frame};
 use crate::name::{End, Name};
 
 /// An open file is closed early for dead values that take this part of a full one.
@@ -62,8 +62,27 @@ impl Output {
 }
 
 impl Appender {
-    /// Adds the concatenation of `pieces`. It begins a new file whenever addresses fail to ascend.
+    /// Adds one value: the concatenation of `pieces`.
     pub fn append(&mut self, address: Address, pieces: &[&[u8]]) -> Result<()> {
+        self.append_all([(address, &pieces.concat()[..])])
+    }
+
+    /// It begins a new file whenever addresses fail to ascend.
+    pub fn append_all<'a>(
+        &mut self,
+        values: impl IntoIterator<Item = (Address, &'a [u8])>,
+    ) -> Result<()> {
+        let frames = Vec::from_iter(values.into_iter().map(|(at, it)| Frame::new(at, it)));
+        for run in frames.chunk_by(|a, b| a.address.slot == b.address.slot && a.address < b.address)
+        {
+            self.make_room(run[0].address)?;
+            self.put(run)?;
+        }
+        Ok(())
+    }
+
+    /// For the value at `address`, and the later ones of its slot.
+    fn make_room(&mut self, address: Address) -> Result<()> {
         let file_bytes = self.values.0.options.file_bytes;
         let fits =
             self.output.as_ref().zip(self.writer.as_ref()).is_some_and(|(output, writer)| {
@@ -81,7 +100,7 @@ impl Appender {
             self.values.0.add_open(file);
             self.writer.as_mut().expect("just begun").keep_checksum();
         }
-        self.put(address, pieces, format::checksum(pieces))
+        Ok(())
     }
 
     /// Makes all values durable, and then visible to readers.
@@ -181,11 +200,10 @@ impl Appender {
         Ok(())
     }
 
-    pub(crate) fn put(&mut self, address: Address, pieces: &[&[u8]], checksum: u32) -> Result<()> {
+    pub(crate) fn put(&mut self, frames: &[Frame]) -> Result<()> {
         let (output, writer) =
             self.output.as_mut().zip(self.writer.as_mut()).expect("it has begun");
-        output.cells.push(format::put_frame(address, pieces, checksum, output.file.id, writer)?);
-        Ok(())
+        Ok(format::put_frames(frames, output.file.id, writer, &mut output.cells)?)
     }
 
     /// Syncs the file and adds its table. It keeps its name.

@@ -154,15 +154,21 @@ impl Compactor {
             self.values.fold_files(&range, start, |(newest, unread, twins), file| {
                 let mut at = live.partition_point(|it| it.slot < file.first);
                 let is_dead = |address, is_unreadable| {
-                    at += live[at..].iter().take_while(|&&it| it < address).count();
-                    let is_dead = live.get(at) != Some(&address);
-                    if !is_dead && newest[at] == Newest::Present {
-                        twins.push(address);
-                    } else if !is_dead && newest[at] == Newest::Absent {
-                        newest[at] =
-                            if is_unreadable { Newest::Unreadable } else { Newest::Present };
+                    // Nearly always it is the next on the list.
+                    if live.get(at) != Some(&address) {
+                        at += live[at..].iter().take_while(|&&it| it < address).count();
+                        if live.get(at) != Some(&address) {
+                            return true;
+                        }
                     }
-                    is_dead
+                    match newest[at] {
+                        Newest::Absent if is_unreadable => newest[at] = Newest::Unreadable,
+                        Newest::Absent => newest[at] = Newest::Present,
+                        Newest::Present => twins.push(address),
+                        Newest::Unreadable => {}
+                    }
+                    at += 1;
+                    false
                 };
                 match file.locate_if(range.clone(), &self.values.0.folder, is_dead) {
                     Err(Error::Unreadable(_)) => {

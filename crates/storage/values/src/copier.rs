@@ -2,6 +2,7 @@
 //! a new one, and deletes those files. Which values survive is settled when it begins.
 //! A [donor](crate::choice) stays, and what it gave then counts as dead in it.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
@@ -11,9 +12,10 @@ use paxos::{Address, Slot};
 use segments::{Error, Result, Unreadable, WriteBuffer};
 
 use crate::file::{Located, ValueFile};
+use crate::format::Frame;
 use crate::name::End;
 use crate::reader::{place_of, runs};
-use crate::{Appender, Convert, Values, format};
+use crate::{Appender, Convert, Values};
 
 /// A read ends where the next survivor is further off than this part of a piece: 64 KiB at least,
 /// which take a solid-state disk about as long as being asked again.
@@ -262,38 +264,39 @@ impl Copier {
         };
         let length = length.unwrap_or(0);
 
-        // An atomic change for each value would wait until its bytes had been stored.
-        let (taken, mut put_bytes) = (count.max(1), 0);
+        let (taken, mut read) = (count.max(1), Vec::with_capacity(count));
         for copy in survivors.range(..taken) {
             *copied_bytes += copy.cell.stored_bytes();
             let frame = blocks[..length].get((copy.cell.frame().start - start) as usize..);
-            // It may be larger than the buffer, or lie beside a bad sector.
-            let alone;
             let payload = match copy.cell.summed_payload(frame.unwrap_or_default(), source.file.id)
             {
-                Some(payload) => Some(payload),
+                Some((payload, checksum)) => Some((Cow::from(payload), Some(checksum))),
+                // It may be larger than the buffer, or lie beside a bad sector.
                 None => {
-                    alone = self.values.read_once(std::slice::from_ref(copy));
+                    let mut alone = self.values.read_once(std::slice::from_ref(copy));
                     if alone.is_empty() && copy.is_alive() {
                         return Err(Unreadable(io::Error::other("of a live value")).into());
                     }
-                    alone.first().map(|(_, payload)| (&payload[..], format::checksum(&[payload])))
+                    alone.pop().map(|(_, payload)| (Vec::from(payload).into(), None))
                 }
             };
-            if let Some((payload, checksum)) = payload
+            if let Some((mut payload, mut checksum)) = payload
                 && copied.replace(copy.cell.address) != Some(copy.cell.address)
             {
                 let convert = self.convert.as_ref().filter(|_| !self.stays_old);
-                let converted = convert.map(|convert| convert(payload)).transpose()?;
-                let new = converted.as_deref().unwrap_or(payload);
-                let is_same = std::ptr::eq(new, payload);
-                let checksum = if is_same { checksum } else { format::checksum(&[new]) };
-                self.output.put(copy.cell.address, &[new], checksum)?;
-                put_bytes += copy.cell.stored_bytes();
+                let converted = convert.map(|convert| convert(&payload)).transpose()?;
+                if let Some(new) = converted.filter(|new| !std::ptr::eq(&**new, &*payload)) {
+                    (payload, checksum) = (new.into_owned().into(), None);
+                }
+                read.push((copy.cell, payload, checksum));
             }
         }
+        self.output.put(&Vec::from_iter(read.iter().map(|(cell, payload, checksum)| {
+            let checksum = checksum.unwrap_or_else(|| crc32fast::hash(payload));
+            Frame { address: cell.address, payload, checksum }
+        })))?;
         survivors.drain(..taken);
-        meters::COMPACTED_BYTES.inc_by(put_bytes);
+        meters::COMPACTED_BYTES.inc_by(read.iter().map(|it| it.0.stored_bytes()).sum());
         Ok(wanted_bytes as f64 / step_bytes as f64)
     }
 

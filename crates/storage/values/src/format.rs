@@ -47,6 +47,13 @@ pub struct Cell {
     pub len: u32,
 }
 
+/// A frame that has yet to be written.
+pub struct Frame<'a> {
+    pub address: Address,
+    pub payload: &'a [u8],
+    pub checksum: u32,
+}
+
 /// Where a table lies.
 #[derive(Clone, Copy)]
 pub struct Trailer {
@@ -62,12 +69,6 @@ impl FileId {
 
     fn mac(self, offset: u64, bytes: &[u8]) -> [u8; MAC_BYTES] {
         self.salt.mac(&[self.owner, self.serial, offset], bytes)
-    }
-
-    fn put_checked(self, bytes: &[u8], to: &mut FileWriter) -> io::Result<()> {
-        let mac = self.mac(to.offset().into(), bytes);
-        to.put(bytes)?;
-        to.put(&mac)
     }
 }
 
@@ -120,31 +121,41 @@ impl Trailer {
     }
 }
 
-pub fn checksum(pieces: &[&[u8]]) -> u32 {
-    let mut checksum = crc32fast::Hasher::new();
-    pieces.iter().for_each(|piece| checksum.update(piece));
-    checksum.finalize()
+impl<'a> Frame<'a> {
+    pub fn new(address: Address, payload: &'a [u8]) -> Self {
+        Self { address, payload, checksum: crc32fast::hash(payload) }
+    }
+
+    fn header(&self, cell: Cell, id: FileId) -> [u8; HEADER_BYTES] {
+        let mut header = [0; HEADER_BYTES];
+        let (covered, mac) = header.split_at_mut(HEADER_BYTES - MAC_BYTES);
+        let mut fields = &mut *covered;
+        fields.put_slice(&MAGIC);
+        put_address(cell.address, &mut fields);
+        fields.put_u32_le(cell.len);
+        fields.put_u32_le(self.checksum);
+        mac.copy_from_slice(&id.mac(cell.offset.into(), covered));
+        header
+    }
 }
 
-/// The payload is the concatenation of `pieces`, and has this [`checksum`].
-pub fn put_frame(
-    address: Address,
-    pieces: &[&[u8]],
-    checksum: u32,
+/// Writes them in one go, and adds where they lie to `cells`.
+pub fn put_frames(
+    frames: &[Frame],
     id: FileId,
     to: &mut FileWriter,
-) -> io::Result<Cell> {
-    let len: usize = pieces.iter().map(|piece| piece.len()).sum();
-    let cell = Cell { address, offset: to.offset(), len: len.try_into().expect("below 4 GiB") };
-    let mut header = [0; HEADER_BYTES - MAC_BYTES];
-    let mut fields = &mut header[..];
-    fields.put_slice(&MAGIC);
-    put_address(address, &mut fields);
-    fields.put_u32_le(cell.len);
-    fields.put_u32_le(checksum);
-    id.put_checked(&header, to)?;
-    pieces.iter().try_for_each(|piece| to.put(piece))?;
-    Ok(cell)
+    cells: &mut Vec<Cell>,
+) -> io::Result<()> {
+    let (mut offset, mut headers) = (to.offset(), Vec::with_capacity(frames.len()));
+    for frame in frames {
+        let len = frame.payload.len().try_into().expect("below 4 GiB");
+        let cell = Cell { address: frame.address, offset, len };
+        headers.push(frame.header(cell, id));
+        cells.push(cell);
+        offset += HEADER_BYTES as u32 + len;
+    }
+    let pieces = headers.iter().zip(frames).flat_map(|(header, it)| [&header[..], it.payload]);
+    to.put_all(&Vec::from_iter(pieces))
 }
 
 /// The intact frames of a whole file, ascending.

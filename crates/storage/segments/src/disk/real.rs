@@ -4,7 +4,7 @@
 //! Reads go through it, and so do writes that will soon be read back.
 
 use std::fs::{self, TryLockError};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, IoSlice};
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
@@ -265,9 +265,9 @@ impl RealFile {
         rustix::fs::open(path, flags, Mode::empty()).ok().map(fs::File::from)
     }
 
-    fn write(&self, blocks: &[u8], write: impl Fn() -> io::Result<()>) -> io::Result<()> {
-        self.account.ballast().count_write(blocks.len());
-        let is_small = blocks.len() <= BALLAST_WRITE_BYTES_MAX;
+    fn write(&self, bytes: usize, write: impl Fn() -> io::Result<()>) -> io::Result<()> {
+        self.account.ballast().count_write(bytes);
+        let is_small = bytes <= BALLAST_WRITE_BYTES_MAX;
         if is_small { self.account.ballast().spend_on(write) } else { write() }
     }
 }
@@ -331,7 +331,7 @@ impl File for RealFile {
 
     fn write_at(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
         let _timer = meters::WRITE_SECONDS.start_timer();
-        self.write(blocks, || match &self.direct {
+        self.write(blocks.len(), || match &self.direct {
             None => self.cached.write_all_at(blocks, offset),
             Some(direct) if blocks.as_ptr().addr().is_multiple_of(BLOCK_BYTES) => {
                 direct.write_all_at(blocks, offset)
@@ -342,7 +342,23 @@ impl File for RealFile {
 
     fn write_cached(&self, offset: u64, blocks: &[u8]) -> io::Result<()> {
         let _timer = meters::WRITE_SECONDS.start_timer();
-        self.write(blocks, || self.cached.write_all_at(blocks, offset))
+        self.write(blocks.len(), || self.cached.write_all_at(blocks, offset))
+    }
+
+    fn write_gathered(&self, offset: u64, pieces: &[&[u8]]) -> io::Result<()> {
+        let _timer = meters::WRITE_SECONDS.start_timer();
+        let bytes = pieces.iter().map(|it| it.len()).sum();
+        self.write(bytes, || {
+            let mut slices = Vec::from_iter(pieces.iter().map(|it| IoSlice::new(it)));
+            let (mut rest, mut written) = (&mut slices[..], 0);
+            while written < bytes {
+                let write = || rustix::io::pwritev(&self.cached, rest, offset + written as u64);
+                let count = rustix::io::retry_on_intr(write)?;
+                IoSlice::advance_slices(&mut rest, count);
+                written += count;
+            }
+            Ok(())
+        })
     }
 
     fn is_cached(&self) -> bool {

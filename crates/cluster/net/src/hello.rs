@@ -107,8 +107,8 @@ pub async fn greet(
     read::<Answer>(stream, bytes_max).await?.map_err(Error::Refused)
 }
 
-/// The listener's first half.
-pub async fn hear(stream: &mut (impl AsyncRead + Unpin), view: &View) -> Result<Purpose> {
+/// The listener's first half. Also returns the protocol that is in force at the caller.
+pub async fn hear(stream: &mut (impl AsyncRead + Unpin), view: &View) -> Result<(Purpose, u32)> {
     let json = frame::read(stream, HELLO_BYTES_MAX).await?;
     if weight(&json) > HELLO_WEIGHT_MAX {
         return Err(Error::TooLarge(json.len()));
@@ -119,7 +119,7 @@ pub async fn hear(stream: &mut (impl AsyncRead + Unpin), view: &View) -> Result<
     agree("cluster id", hello.cluster, cluster.id)?;
     let charter = hello.charter.escape_debug().take(CHARTER_CHARS_MAX).collect();
     agree("charter", charter, cluster.charter())?;
-    Ok(serde_json::from_value(hello.purpose).map_err(|_| wire::Malformed)?)
+    Ok((serde_json::from_value(hello.purpose).map_err(|_| wire::Malformed)?, hello.version))
 }
 
 /// The listener's second half.

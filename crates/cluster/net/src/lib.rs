@@ -46,6 +46,7 @@ mod session;
 mod short_chains;
 mod sightings;
 mod silence;
+pub mod stamp;
 mod stripes;
 mod tls;
 mod upkeep;

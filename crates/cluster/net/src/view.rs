@@ -14,6 +14,7 @@ use membership::{Directory, Replacement, View};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use crate::stamp::Stamp;
 use crate::{Error, Result, lives};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -26,11 +27,19 @@ type Text = std::result::Result<String, String>;
 
 #[derive(Clone)]
 pub(crate) struct SharedView {
-    sender: watch::Sender<Arc<View>>,
+    publisher: Arc<Publisher>,
     receiver: watch::Receiver<Arc<View>>,
     /// Held while a life is taken, so that only one is ever noted.
     taking_life: Arc<Mutex<()>>,
     name: Arc<str>,
+}
+
+/// Shows no view whose protocol the folder's stamp does not cover.
+struct Publisher {
+    sender: watch::Sender<Arc<View>>,
+    stamp: Stamp,
+    /// What was heard while the stamp could not be written. [`poll`] tries again.
+    withheld: Mutex<Option<Directory>>,
 }
 
 /// What the node called `name` knew when it last ran. A damaged directory counts as none.
@@ -58,10 +67,13 @@ pub fn decode_directory(file: &[u8]) -> Option<Directory> {
 impl SharedView {
     /// Watches from a thread that ends with the last clone and subscriber.
     pub fn follow(file: &Cluster, name: &str) -> crate::Result<Self> {
-        let (sender, receiver) = watch::channel(Arc::new(load_view(file, name)?));
-        let (publisher, own_name) = (sender.clone(), name.to_owned());
-        resources::threads::spawn("view", move || poll(&publisher, &own_name))?;
-        Ok(Self { sender, receiver, taking_life: Arc::default(), name: name.into() })
+        let view = load_view(file, name)?;
+        let stamp = Stamp::new(&view, name, role_of(file, name));
+        let (sender, receiver) = watch::channel(Arc::new(view));
+        let publisher = Arc::new(Publisher { sender, stamp, withheld: Mutex::default() });
+        let (polled, own_name) = (publisher.clone(), name.to_owned());
+        resources::threads::spawn("view", move || poll(&polled, &own_name))?;
+        Ok(Self { publisher, receiver, taking_life: Arc::default(), name: name.into() })
     }
 
     pub fn now(&self) -> Arc<View> {
@@ -69,15 +81,19 @@ impl SharedView {
     }
 
     pub fn subscribe(&self) -> watch::Receiver<Arc<View>> {
-        self.sender.subscribe()
+        self.publisher.sender.subscribe()
     }
 
-    /// May wait for the disk, if this is the first that the node hears of a life.
+    /// May wait for the disk, if this is the first that the node hears of a life or an upgrade.
     pub fn learn(&self, heard: &Directory) {
         // Only a keeper hears of it here first, and its store names it too. `poll` tries again.
         _ = heard.life().map(|life| self.note_if_first(life));
-        self.sender
-            .send_if_modified(|view| view.merged(heard).map(|new| *view = new.into()).is_some());
+        self.publisher.learn(heard);
+    }
+
+    /// See [`Stamp::cover`].
+    pub fn stamp_for(&self, protocol: u32) -> Result<()> {
+        self.publisher.stamp.cover(protocol)
     }
 
     /// Returns once this node belongs to `life`, also after a crash. Fails if it has another.
@@ -95,21 +111,21 @@ impl SharedView {
         let view = self.now();
         if view.life().is_none() {
             lives::note(view.file(), &self.name, life)?;
-            self.sender.send_modify(|view| *view = view.with_life(Some(life)).into());
+            self.publisher.sender.send_modify(|view| *view = view.with_life(Some(life)).into());
         }
         Ok(())
     }
 
     /// See [`View::with_caller`].
     pub fn note_caller(&self, name: &str, generation: u32) {
-        self.sender.send_if_modified(|view| {
+        self.publisher.sender.send_if_modified(|view| {
             view.with_caller(name, generation).map(|new| *view = new.into()).is_some()
         });
     }
 
     /// See [`crate::cancellations`].
     pub fn note_cancelled(&self, replacement: Replacement) {
-        self.sender.send_modify(|view| *view = view.with_cancelled(replacement).into());
+        self.publisher.sender.send_modify(|view| *view = view.with_cancelled(replacement).into());
     }
 
     /// Returns once the view fails `check`.
@@ -124,17 +140,40 @@ impl SharedView {
     }
 }
 
-fn poll(publisher: &watch::Sender<Arc<View>>, name: &str) {
-    let first = publisher.borrow().clone();
+impl Publisher {
+    fn learn(&self, heard: &Directory) {
+        let withheld = &mut *self.withheld.lock();
+        let view = self.sender.borrow().clone();
+        let view = withheld.as_ref().and_then(|it| view.merged(it)).map_or(view, Arc::new);
+        let view = view.merged(heard).map_or(view, Arc::new);
+        if let Err(error) = self.stamp.cover(view.protocol()) {
+            if withheld.replace(view.directory().clone()).is_none() {
+                tracing::warn!("the upgrade waits until the data folder can be stamped: {error}");
+            }
+            return;
+        }
+        for heard in withheld.take().iter().chain([heard]) {
+            self.sender.send_if_modified(|view| {
+                view.merged(heard).map(|new| *view = new.into()).is_some()
+            });
+        }
+    }
+}
+
+fn poll(publisher: &Publisher, name: &str) {
+    let Publisher { sender, withheld, .. } = publisher;
+    let first = sender.borrow().clone();
     let directory_path = directory_path(first.file(), name);
     let (mut seen, mut saved, mut has_complained) = (None, first.directory().clone(), false);
     let mut is_life_noted = matches!(lives::noted(first.file(), name), Ok(Some(_)));
-    while !publisher.is_closed() {
+    while !sender.is_closed() {
         let text = fs::read_to_string(first.file().path()).map_err(|error| error.to_string());
-        if seen.as_ref() != Some(&text) {
-            reload(publisher, first.file(), seen.insert(text));
+        if seen.as_ref() != Some(&text) && reload(publisher, first.file(), &text).is_ok() {
+            seen = Some(text);
         }
-        let directory = publisher.borrow().directory().clone();
+        let unshown = withheld.lock().clone();
+        unshown.inspect(|it| publisher.learn(it));
+        let directory = sender.borrow().directory().clone();
         // Each of the two files restores the other.
         if !is_life_noted && let Some(life) = directory.life() {
             is_life_noted = lives::note(first.file(), name, life).is_ok();
@@ -150,16 +189,20 @@ fn poll(publisher: &watch::Sender<Arc<View>>, name: &str) {
     }
 }
 
-fn reload(publisher: &watch::Sender<Arc<View>>, first: &Cluster, text: &Text) {
+fn reload(publisher: &Publisher, first: &Cluster, text: &Text) -> Result<()> {
     let unread = |error| format!("cannot read {}: {error}", first.path().display());
     let parse = |text: &String| Cluster::parse(text, first.path()).map_err(|it| it.to_string());
     match text.as_ref().map_err(unread).and_then(parse) {
         Ok(file) if (file.id, file.charter()) == (first.id, first.charter()) => {
-            publisher.send_modify(|view| *view = view.with_file(file).into());
+            // The file's protocol counts until the node has heard of a committed one.
+            let protocol = publisher.sender.borrow().with_file(file.clone()).protocol();
+            publisher.stamp.cover(protocol)?;
+            publisher.sender.send_modify(|view| *view = view.with_file(file).into());
         }
         Ok(_) => tracing::warn!("ignoring {}: it is of another cluster", first.path().display()),
         Err(error) => tracing::warn!("keeping the file as it was: {error}"),
     }
+    Ok(())
 }
 
 fn role_of(cluster: &Cluster, name: &str) -> Role {

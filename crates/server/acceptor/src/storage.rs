@@ -236,7 +236,8 @@ impl Storage {
                     let end = self.log.span().end + self.unwritten.len() as u64;
                     assert_eq!(share.tag.slot.0, end, "the log is contiguous");
                     let fragments = share.fragments.iter().map(|it| (it.address, &it.body[..]));
-                    self.appended_bytes += fragments.clone().map(|it| it.1.len() as u64).sum::<u64>();
+                    self.appended_bytes +=
+                        fragments.clone().map(|it| it.1.len() as u64).sum::<u64>();
                     self.new_fragments.append_all(fragments)?;
                     self.unwritten.push(Entry::encode(share, watermarks));
                 }

@@ -85,7 +85,7 @@ enum Command {
 }
 
 fn version() -> &'static str {
-    let [earlier @ .., data] = stamp::FORMATS;
+    let [earlier @ .., data] = net::stamp::FORMATS;
     let (release, earlier) = (env!("CARGO_PKG_VERSION"), earlier.join(", "));
     let protocol = Vec::from_iter(config::PROTOCOLS.map(|it| it.to_string())).join(" or ");
     format!("{release} (data format {data}, also opens {earlier}; protocol {protocol})").leak()

@@ -15,24 +15,14 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use config::{Cluster, Role};
-
-/// Those that this release opens, oldest first. One is added whenever anything that a node stores
-/// changes: segments, hard state and shares, a keeper's entries, batches and rows, or its index, by
-/// a new release of that library too. v8 is a8e91248's, v9 695f1ae6's and v10 0d697c23's.
-pub const FORMATS: [&str; 4] = ["v8", "v9", "v10", "v11"];
-const EXTENSION: &str = ".stamp";
-
-/// The format that a node writes while `protocol` is in force, and those before it.
-fn written_under(protocol: u32) -> (&'static str, &'static [&'static str]) {
-    let place = FORMATS.len() - if config::is_upgraded(protocol) { 1 } else { 2 };
-    (FORMATS[place], &FORMATS[..place])
-}
+use net::stamp::{EXTENSION, FORMATS, name, raise, written_under};
 
 /// Checks the folder, and stamps it if it holds no data yet or has a format from before `protocol`.
 /// This must come before anything is written.
 pub fn claim(folder: &Path, cluster: &Cluster, role: Role, protocol: u32) -> Result<()> {
     if check(folder, cluster, role)? {
-        return raise(folder, cluster, role, protocol);
+        return raise(folder, cluster, role, protocol)
+            .with_context(|| format!("cannot write to {}", folder.display()));
     }
     check_names(folder)?;
     let writers = roles_by_files(folder, cluster)?;
@@ -58,27 +48,6 @@ pub fn create(folder: &Path, cluster: &Cluster, role: Role, protocol: u32) -> Re
         folders::sync(folder)
     };
     stamp().with_context(|| format!("cannot write to {}", folder.display()))
-}
-
-/// From then on, a release that lacks `protocol` refuses the folder. No format is ever lowered.
-pub fn raise(folder: &Path, cluster: &Cluster, role: Role, protocol: u32) -> Result<()> {
-    let (format, before) = written_under(protocol);
-    let stamp = |format| folder.join(name(format, cluster, role));
-    let rename = || {
-        for earlier in before {
-            if folders::exists(&stamp(earlier))? {
-                fs::rename(stamp(earlier), stamp(format))?;
-                tracing::info!("the data folder goes from format {earlier} to {format}");
-            }
-        }
-        // Also without a rename: the last start may have been killed between the two.
-        folders::sync(folder)
-    };
-    rename().with_context(|| format!("cannot write to {}", folder.display()))
-}
-
-fn name(format: &str, cluster: &Cluster, role: Role) -> String {
-    format!("{format}.{role}.{}{EXTENSION}", cluster.charter())
 }
 
 /// Fails if the folder's stamp is not one that we read. Returns whether it has one, and changes nothing.

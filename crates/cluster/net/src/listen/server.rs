@@ -56,7 +56,8 @@ pub struct Server {
 struct Greeted {
     stream: Stream,
     cert: CertIdentity,
-    purpose: Result<Purpose>,
+    /// With the caller's protocol.
+    purpose: Result<(Purpose, u32)>,
 }
 
 type Guest = Option<Occupant<Option<String>>>;
@@ -150,7 +151,8 @@ impl Server {
     async fn serve(self: Arc<Self>, Greeted { mut stream, cert, purpose }: Greeted) -> Result<()> {
         let view = self.identity.view();
         let life = Value::from(view.life());
-        let (answer, admitted) = match purpose {
+        let protocol = purpose.as_ref().map_or(0, |it| it.1);
+        let (answer, admitted) = match purpose.map(|it| it.0) {
             Ok(Purpose::Status) => (self.status(&view, &cert), None),
             Ok(Purpose::Request(request)) => (self.request(cert, request).await, None),
             Ok(Purpose::Cancellations(asked)) => {
@@ -161,7 +163,7 @@ impl Server {
             Ok(Purpose::Link(part)) if lives::check(&view, part.life).is_err() => {
                 (cert.keeper(&view, "send messages").map(|_| life), None)
             }
-            Ok(Purpose::Link(part)) => match self.admit(&view, &cert, part) {
+            Ok(Purpose::Link(part)) => match self.admit(&view, &cert, part, protocol) {
                 Ok(caller) => (Ok(life), Some(Admitted::ToNewLink(caller))),
                 Err(error) => (Err(error), None),
             },
@@ -282,8 +284,9 @@ impl Server {
         }
     }
 
-    fn admit(&self, view: &View, cert: &CertIdentity, part: Part) -> Result<Caller> {
+    fn admit(&self, view: &View, cert: &CertIdentity, part: Part, protocol: u32) -> Result<Caller> {
         let name: Arc<str> = cert.keeper(view, "send messages")?.into();
+        self.identity.view.stamp_for(protocol)?;
         if let (Role::Acceptor, Bearer::Node { generation, .. }) =
             (self.identity.node.role, &cert.bearer)
         {

@@ -1,5 +1,6 @@
 //! Whom a node admits and where it dials, as its directory changes.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use config::Role;
@@ -236,6 +237,48 @@ async fn a_node_does_not_start_without_a_directory_that_may_be_there() {
     std::fs::create_dir_all(path.parent().unwrap()).unwrap();
     std::os::unix::fs::symlink(&path, &path).unwrap();
     assert!(Identity::load(&fixture.cluster, "acceptor-1").is_err());
+}
+
+/// A cluster before the upgrade, with the stamps that `node` has before and after it.
+fn before_the_upgrade(node: &str) -> (Fixture, [PathBuf; 2]) {
+    let fixture = Fixture::with(|text| text.replace("protocol = 14", "protocol = 13"));
+    let (folder, role) = (fixture.cluster.data_dir(node), fixture.node(node).role);
+    let stamps = ["v10", "v11"].map(|it| folder.join(net::stamp::name(it, &fixture.cluster, role)));
+    std::fs::create_dir_all(folder).unwrap();
+    std::fs::write(&stamps[0], "").unwrap();
+    (fixture, stamps)
+}
+
+fn upgrade(text: &str) -> String {
+    text.replace("protocol = 13", "protocol = 14")
+}
+
+#[tokio::test]
+async fn a_node_acts_on_an_upgrade_only_once_its_folder_is_stamped() {
+    let (fixture, [old, new]) = before_the_upgrade("keeper-a1");
+    let keeper = fixture.identity("keeper-a1");
+    // No file can be renamed over a folder.
+    std::fs::create_dir(&new).unwrap();
+    keeper.learn(&committed(&fixture, upgrade));
+    assert_eq!(keeper.view().protocol(), 13);
+
+    std::fs::remove_dir(&new).unwrap();
+    keeper.views().wait_for(|view| view.protocol() == 14).await.unwrap();
+    assert!(new.is_file() && !old.exists());
+}
+
+#[tokio::test]
+async fn a_folder_is_stamped_before_an_upgraded_keeper_is_heard() {
+    let (fixture, [old, new]) = before_the_upgrade("acceptor-1");
+    let _echo = fixture.echo("acceptor-1").await;
+    let _link = fixture.connect("keeper-a2", "acceptor-1").await;
+    assert!(old.exists());
+
+    let keeper = fixture.identity("keeper-a1");
+    keeper.learn(&committed(&fixture, upgrade));
+    let (_sender, mut events) = fixture.dial_as(&keeper, "acceptor-1");
+    assert_eq!(events.recv().await, Some(Event::Connected));
+    assert!(new.exists() && !old.exists());
 }
 
 fn of_life(fixture: &Fixture, life: u64) -> Directory {

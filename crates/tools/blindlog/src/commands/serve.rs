@@ -109,7 +109,6 @@ async fn play_role(cluster: Cluster, node: &Node, threads: usize, disk_key: Sour
                 prepared = prepare_keeper(cluster, node, disk_key, shard_map.key().cloned(), clocks.clone()) => prepared?,
                 () = &mut stop_request => return Ok(()),
             };
-            tokio::spawn(stamp_at_the_upgrade(keeper.identity().clone(), node.clone()));
             let mut opening = std::pin::pin!(opening);
             // It may lead one shard while it opens the store of the next.
             tokio::select! {
@@ -152,23 +151,9 @@ async fn play_role(cluster: Cluster, node: &Node, threads: usize, disk_key: Sour
 
 async fn run_acceptor(cluster: Cluster, node: &Node, threads: usize) -> Result<()> {
     let acceptor = acceptor::start(cluster, &node.name).await?;
-    tokio::spawn(stamp_at_the_upgrade(acceptor.identity().clone(), node.clone()));
     open_files::follow(acceptor.identity(), threads);
     monitor::start(acceptor.identity(), acceptor.status_source(), async || ());
     Err(acceptor.stopped().await)
-}
-
-/// Until `blindlog upgrade`, the folder keeps a format that the release before opens.
-async fn stamp_at_the_upgrade(identity: net::Identity, node: Node) {
-    let mut views = identity.views();
-    let upgraded = views.wait_for(|view| config::is_upgraded(view.protocol())).await;
-    let view = upgraded.expect("the identity has the sender").clone();
-    tokio::task::spawn_blocking(move || {
-        let folder = view.file().data_dir(&node.name);
-        if let Err(error) = crate::stamp::raise(&folder, view.file(), node.role, view.protocol()) {
-            tracing::warn!("the data folder keeps its stamp until the next start: {error:#}");
-        }
-    });
 }
 
 async fn prepare_keeper(

@@ -3,6 +3,7 @@
 //! Rows written since then live in memory, above the index, and reach it in sorted heaps. So an
 //! index needs no journal, no transactions and no versions of a key: only whole checkpoints.
 
+mod block;
 mod failed_reads;
 mod fences;
 mod headroom;

@@ -17,6 +17,7 @@ use rustix::io::ReadWriteFlags;
 use segments::{Cipher, CipherId, Disk, File as _, Unreadable, read_around_bad_sectors};
 use serde::{Deserialize, Serialize};
 
+use super::block::{self, Item};
 use super::failed_reads;
 use super::fences::Fences;
 use super::tables::read_error;
@@ -141,21 +142,13 @@ impl TableReader {
     pub fn items_by_block<'a>(
         &'a self,
         from: &'a [u8],
-    ) -> impl Iterator<Item = Result<Vec<InternalValue>>> {
+    ) -> impl Iterator<Item = Result<impl Iterator<Item = Item>>> {
         let handles = std::iter::once(self.blocks_from(from, Wait::ForDisk)).flatten_ok();
         let reads = handles.batching(|handles| {
             let some: Result<Vec<_>> = handles.take(READ_AHEAD_BLOCKS).collect();
             some.and_then(|some| self.read_blocks(some)).transpose()
         });
-        reads.flatten_ok().map(move |block| {
-            let block = DataBlock::new(block??);
-            let mut items = Vec::with_capacity(block.len());
-            items.extend(block.iter().map(|item| item.materialize(block.as_slice())));
-            if items.first().is_some_and(|it| *it.key.user_key < *from) {
-                items.retain(|it| *it.key.user_key >= *from);
-            }
-            Ok(items)
-        })
+        reads.flatten_ok().map(move |block| Ok(block::items_from(DataBlock::new(block??), from)))
     }
 
     /// They are neighbours. None if there are none.

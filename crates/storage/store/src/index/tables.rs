@@ -11,6 +11,7 @@ use lsm_tree::{InternalValue, Slice};
 use paxos::Slot;
 use serde::{Deserialize, Serialize};
 
+use super::block::Item;
 use super::table::TableReader;
 use super::{Checkpoint, IndexScrub, Mark, lanes};
 use crate::merge::{KeyRange, Keyed, Layer, merge};
@@ -186,34 +187,25 @@ fn tables_over<'a>(runs: &'a [Run], key: &[u8]) -> impl Iterator<Item = &'a Arc<
 }
 
 /// The newest item of each key, ascending, with labels and tombstones.
-pub fn items<'a>(
-    runs: &'a [Run],
-    (from, to): KeyRange<'a>,
-) -> impl Iterator<Item = Result<InternalValue>> {
+pub fn items<'a>(runs: &'a [Run], (from, to): KeyRange<'a>) -> impl Iterator<Item = Result<Item>> {
     let layer = move |run: &'a Run| {
-        let mut reads =
+        let mut blocks =
             tables_from(run, from).iter().flat_map(move |table| table.items_by_block(from));
-        let mut read = Vec::new().into_iter();
+        let mut block = None;
         std::iter::from_fn(move || {
             loop {
-                if let Some(item) = read.next() {
+                if let Some(item) = block.as_mut().and_then(Iterator::next) {
                     return Some(Ok(item));
                 }
-                match reads.next()? {
-                    Ok(items) => read = items.into_iter(),
+                match blocks.next()? {
+                    Ok(items) => block = Some(items),
                     Err(error) => return Some(Err(error)),
                 }
             }
         })
     };
-    let is_past = move |item: &InternalValue| to.is_some_and(|to| item.key() >= to);
+    let is_past = move |item: &Item| to.is_some_and(|to| item.key() >= to);
     merge(runs.iter().map(layer)).take_while(move |item| !item.as_ref().is_ok_and(is_past))
-}
-
-impl Keyed for InternalValue {
-    fn key(&self) -> &[u8] {
-        &self.key.user_key
-    }
 }
 
 fn tables_from<'a>(run: &'a Run, key: &[u8]) -> &'a [Arc<TableReader>] {

@@ -12,7 +12,6 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use lsm_tree::{InternalValue, ValueType};
 use parking_lot::Mutex;
 
 use super::headroom::Headroom;
@@ -23,8 +22,9 @@ use super::tables::{
     CANARY_KEY, DELETED, DERIVED_FIRST_BYTES, DERIVED_KEYS, LABEL_KEY, Label, Run, encode_key,
     find, items, may_have, read_error,
 };
-use super::writer::write_table;
+use super::writer::TableWriter;
 use super::{Memtable, failed_reads, v8};
+use crate::merge::Keyed;
 use crate::{Cache, Error, Keyring, Result, Wait};
 
 pub const MANIFEST: &str = "current";
@@ -57,6 +57,14 @@ pub struct Tree {
 struct Unlisted {
     run: Run,
     paths: Vec<PathBuf>,
+}
+
+/// Writes a run, and begins a new table whenever one has `table_bytes`.
+struct RunWriter<'a> {
+    tree: &'a Tree,
+    table_bytes: u64,
+    table: Option<TableWriter>,
+    new: Unlisted,
 }
 
 impl Tree {
@@ -116,15 +124,17 @@ impl Tree {
     ) -> Result<()> {
         let mut encoded = encode_key(&[]);
         let (prefix_bytes, own) = (encoded.len(), self.runs());
-        let rows = memtable.packed().map(|(key, row)| {
+        let mut run = self.run_writer(TABLE_BYTES);
+        for (key, row) in memtable.packed() {
             encoded.truncate(prefix_bytes);
             encoded.extend_from_slice(key);
             let is_gone = row == DELETED && find(beneath, &encoded, Wait::ForDisk)?.is_none();
             // A row that came and went between two checkpoints has nothing to hide.
             let is_needed = !is_gone || may_have(&own, &encoded)?;
-            Ok(is_needed.then(|| item(&encoded, (!is_gone).then_some(row))))
-        });
-        let rows = rows.filter_map(Result::transpose);
+            if is_needed {
+                run.push(&encoded, (!is_gone).then_some(row))?;
+            }
+        }
         let label = postcard::to_stdvec(label).expect("a Vec has room");
         let (first, rest) = derived.split_at(derived.len().min(DERIVED_FIRST_BYTES));
         let others = [
@@ -133,7 +143,8 @@ impl Tree {
             (DERIVED_KEYS[0], first),
             (DERIVED_KEYS[1], rest),
         ];
-        self.add_items(rows.chain(others.map(|(key, value)| Ok(item(key, Some(value))))))
+        others.into_iter().try_for_each(|(key, value)| run.push(key, Some(value)))?;
+        self.add_run(run)
     }
 
     /// Does one merge, if any is due, and says whether it did.
@@ -159,10 +170,8 @@ impl Tree {
         Ok(find(&self.runs(), CANARY_KEY, Wait::ForDisk)?.is_some())
     }
 
-    fn add_items(&self, items: impl Iterator<Item = Result<InternalValue>>) -> Result<()> {
-        self.commit(self.write_run(items, TABLE_BYTES)?, |levels, run| {
-            levels.added.insert(0, run.clone())
-        })
+    fn add_run(&self, run: RunWriter) -> Result<()> {
+        self.commit(run.finish()?, |levels, run| levels.added.insert(0, run.clone()))
     }
 
     fn merge(&self, merge: &Merge, forgets_deletes: bool) -> Result<()> {
@@ -171,26 +180,28 @@ impl Tree {
             return self.commit(Unlisted::default(), |levels, _| levels.apply(merge, &inputs));
         }
         let is_deepest = self.levels.lock().is_deepest(merge);
-        let is_dropped = |item: &InternalValue| {
-            if item.is_tombstone() { is_deepest } else { forgets_deletes && item.value == DELETED }
-        };
+        let is_dropped =
+            |value: Option<&[u8]>| value.map_or(is_deepest, |it| forgets_deletes && it == DELETED);
         let (failure, step_bytes) = (OnceLock::new(), self.headroom.step_bytes());
-        let write_part = |range| {
-            let mut passed_bytes = 0;
-            let items = items(&merge.inputs, range).filter(|it| !it.as_ref().is_ok_and(is_dropped));
-            let items = items.map(|item| {
-                if let Ok(InternalValue { key, value }) = &item {
-                    passed_bytes += (key.user_key.len() + value.len()) as u64;
+        let try_part = |range| {
+            // A part is a little larger if its blocks straddle its ends.
+            let (mut run, mut passed_bytes) = (self.run_writer(TABLE_BYTES * 5 / 4), 0);
+            for item in items(&merge.inputs, range) {
+                let item = item?;
+                let (key, value) = (item.key(), item.value());
+                if is_dropped(value) {
+                    continue;
                 }
+                passed_bytes += (key.len() + value.map_or(0, <[u8]>::len)) as u64;
                 if passed_bytes >= step_bytes {
                     passed_bytes = 0;
                     self.headroom.check_merge()?;
                 }
-                item
-            });
-            // A part is a little larger if its blocks straddle its ends.
-            self.write_run(items, TABLE_BYTES * 5 / 4).map_err(|error| _ = failure.set(error)).ok()
+                run.push(key, value)?;
+            }
+            run.finish()
         };
+        let write_part = |range| try_part(range).map_err(|error| _ = failure.set(error)).ok();
         let lanes = 1 << DOUBLINGS_MAX.min(self.backlog() / BACKLOG_PER_DOUBLING);
         let unless_failed = |range| failure.get().map_or_else(|| write_part(range), |_| None);
         let mut new = Unlisted::default();
@@ -208,22 +219,8 @@ impl Tree {
         Ok(())
     }
 
-    fn write_run(
-        &self,
-        items: impl Iterator<Item = Result<InternalValue>>,
-        table_bytes: u64,
-    ) -> Result<Unlisted> {
-        let (mut items, mut new) = (items.fuse().peekable(), Unlisted::default());
-        while items.peek().is_some() {
-            let id = self.next_id.fetch_add(1, Ordering::Relaxed);
-            let path = table::path(&self.path, id);
-            new.paths.push(path.clone());
-            let listing = write_table((&path, id), &self.keyring, &mut items, table_bytes)?;
-            new.run
-                .push(TableReader::open(&self.path, listing, &self.keyring, &self.cache)?.into());
-        }
-        folders::sync(&self.path.join(table::FOLDER)).map_err(lsm_tree::Error::Io)?;
-        Ok(new)
+    fn run_writer(&self, table_bytes: u64) -> RunWriter<'_> {
+        RunWriter { tree: self, table_bytes, table: None, new: Unlisted::default() }
     }
 
     fn commit(&self, mut new: Unlisted, change: impl FnOnce(&mut Levels, &Run)) -> Result<()> {
@@ -260,6 +257,40 @@ impl Tree {
     }
 }
 
+impl RunWriter<'_> {
+    /// See [`TableWriter::push`].
+    fn push(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+        let table = match &mut self.table {
+            Some(table) => table,
+            none => {
+                let id = self.tree.next_id.fetch_add(1, Ordering::Relaxed);
+                let path = table::path(&self.tree.path, id);
+                self.new.paths.push(path.clone());
+                none.insert(TableWriter::create(&path, id, &self.tree.keyring)?)
+            }
+        };
+        table.push(key, value)?;
+        if table.bytes() >= self.table_bytes {
+            self.end_table()?;
+        }
+        Ok(())
+    }
+
+    fn finish(mut self) -> Result<Unlisted> {
+        self.end_table()?;
+        folders::sync(&self.tree.path.join(table::FOLDER)).map_err(lsm_tree::Error::Io)?;
+        Ok(self.new)
+    }
+
+    fn end_table(&mut self) -> Result<()> {
+        let Tree { path, keyring, cache, .. } = self.tree;
+        if let Some(table) = self.table.take() {
+            self.new.run.push(TableReader::open(path, table.finish()?, keyring, cache)?.into());
+        }
+        Ok(())
+    }
+}
+
 impl Drop for Unlisted {
     fn drop(&mut self) {
         self.paths.iter().for_each(|path| _ = fs::remove_file(path));
@@ -278,12 +309,6 @@ fn read_manifest(tree: &Path, keyring: &Keyring) -> Result<Levels<Listing>> {
     let own = || postcard::from_bytes(&keyring.decrypt_whole(&stored)?).ok();
     let listed = v8::list(tree, &stored)?.or_else(own);
     listed.ok_or_else(|| Error::damaged("the index's list of tables does not decrypt"))
-}
-
-/// None makes a tombstone.
-fn item(key: &[u8], value: Option<&[u8]>) -> InternalValue {
-    let kind = if value.is_some() { ValueType::Value } else { ValueType::Tombstone };
-    InternalValue::from_components(key, value.unwrap_or_default(), 0, kind)
 }
 
 #[cfg(test)]

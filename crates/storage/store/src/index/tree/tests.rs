@@ -32,10 +32,16 @@ fn random_rows(rng: &mut StdRng) -> Rows {
     (0..400).map(row).collect()
 }
 
+fn add(tree: &Tree, rows: &Rows) {
+    let mut run = tree.run_writer(TABLE_BYTES);
+    rows.iter().for_each(|(key, row)| run.push(key, row.as_deref()).unwrap());
+    tree.add_run(run).unwrap();
+}
+
 fn check(tree: &Tree, model: &Rows) {
     let runs = tree.runs();
-    let found = items(&runs, (&[], None)).map(Result::unwrap).filter(|it| !it.is_tombstone());
-    let found = found.map(|it| (it.key.user_key.to_vec(), Some(it.value.to_vec())));
+    let found = items(&runs, (&[], None)).map(Result::unwrap).filter(|it| it.value().is_some());
+    let found = found.map(|it| (it.key().to_vec(), it.value().map(Vec::from)));
     assert!(found.eq(model.clone().into_iter().filter(|(_, row)| row.is_some())));
     for (key, row) in model {
         let found = find(&runs, key, Wait::ForDisk).unwrap().filter(|it| !it.is_tombstone());
@@ -69,7 +75,7 @@ fn merges_through_several_levels_keep_the_newest_of_each_row() {
     let (mut tree, mut model) = (open(folder.path()).unwrap(), Rows::new());
     for _ in 0..40 {
         let rows = random_rows(rng);
-        tree.add_items(rows.iter().map(|(key, row)| Ok(item(key, row.as_deref())))).unwrap();
+        add(&tree, &rows);
         model.extend(rows);
         while rng.random_bool(0.9) && tree.merge_some().unwrap() {}
         if rng.random_bool(0.2) {
@@ -90,7 +96,7 @@ fn a_merge_in_parts_keeps_keys_that_begin_alike() {
     for _ in 0..12 {
         let lengthen = |(key, row): (Vec<u8>, _)| ([&[key[13] % 3; 200][..], &key].concat(), row);
         let rows = Rows::from_iter(random_rows(rng).into_iter().map(lengthen));
-        tree.add_items(rows.iter().map(|(key, row)| Ok(item(key, row.as_deref())))).unwrap();
+        add(&tree, &rows);
         model.extend(rows);
     }
     while tree.merge_some().unwrap() {}

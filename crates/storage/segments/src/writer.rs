@@ -78,11 +78,13 @@ impl FileWriter {
     }
 
     pub fn put(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.put_all(&[bytes])
+        self.checksum.iter_mut().for_each(|checksum| checksum.update(bytes));
+        self.copy_in(bytes)
     }
 
     /// Many bytes for a [cached](File::is_cached) file go there from where they lie, all but the
-    /// last part of a block. A direct write needs them in the buffer.
+    /// last part of a block. A direct write needs them in the buffer. Not for a log's tail, whose
+    /// bytes must stay [held](FileWriter::held).
     pub fn put_all(&mut self, pieces: &[&[u8]]) -> io::Result<()> {
         if let Some(checksum) = &mut self.checksum {
             pieces.iter().for_each(|piece| checksum.update(piece));

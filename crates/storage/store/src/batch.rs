@@ -225,6 +225,17 @@ pub(crate) fn decode(slot: Slot, bytes: &[u8]) -> Result<Batch<'_>> {
     parse(slot, bytes).ok_or(Error::UnknownFormat(slot))
 }
 
+/// Like [`decode`], but it leaves out the rows of a batch that creates no value.
+pub(crate) fn decode_for_values(slot: Slot, bytes: &[u8]) -> Result<Batch<'_>> {
+    match parse_preamble(slot, bytes) {
+        Some((Preamble { totals, padding, died, created: 0 }, ..)) => {
+            let log_bytes = entry_bytes(bytes.len()) + u64::from(padding);
+            Ok(Batch { totals: Some(totals), log_bytes, died, writes: Vec::new() })
+        }
+        _ => decode(slot, bytes),
+    }
+}
+
 /// Also gives the receipts, and the rows.
 fn parse_preamble(slot: Slot, bytes: &[u8]) -> Option<(Preamble, &[u8], &[u8])> {
     let ((format, preamble), rest) = postcard::take_from_bytes::<(u8, Preamble)>(bytes).ok()?;

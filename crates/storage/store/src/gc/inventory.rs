@@ -103,7 +103,7 @@ impl Inventory {
             for entry in shared.entries.headers(self.live.end..end, FOLLOW_STEP_BYTES / 4)? {
                 shared.state().mark.check_applied(&entry.tag)?;
                 let slot = entry.tag.slot;
-                let batch = batch::decode(slot, entry.batch.expose())?;
+                let batch = batch::decode_for_values(slot, entry.batch.expose())?;
                 let own = batch.created(slot);
                 doubtful.extend(own.iter().filter(|_| slot < complete_from).map(|it| it.0));
                 created.extend(own);

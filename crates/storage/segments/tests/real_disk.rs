@@ -192,3 +192,13 @@ fn only_files_that_will_be_reread_and_fit_in_memory_are_written_through_the_cach
         disk.retire("file").unwrap();
     }
 }
+
+/// One call to the kernel takes at most 1,024.
+#[test]
+fn any_number_of_pieces_is_written_in_order() {
+    let folder = tempfile::tempdir().unwrap();
+    let file = RealDisk::open(folder.path()).unwrap().open_to_write("file").unwrap();
+    let pieces = Vec::from_iter((0..4096).map(|number: usize| vec![number as u8; number % 2 * 6]));
+    file.write_gathered(4096, &Vec::from_iter(pieces.iter().map(Vec::as_slice))).unwrap();
+    assert!(file.read_at(4096, 1 << 20).unwrap() == pieces.concat());
+}

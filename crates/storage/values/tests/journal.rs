@@ -53,9 +53,9 @@ impl Node {
 
     fn commit(&mut self, batches: &[Batch]) -> Result<()> {
         for (slot, batch) in (self.log.span().end..).map(Slot).zip(batches) {
-            for (index, value) in (0..).zip(&batch.values) {
-                self.appender.append(Address { slot, index }, &[value])?;
-            }
+            let values = (0..).zip(&batch.values);
+            self.appender
+                .append_all(values.map(|(index, it)| (Address { slot, index }, &it[..])))?;
         }
         self.appender.commit(&mut self.log, &Vec::from_iter(batches.iter().map(|it| [&it.entry])))
     }
@@ -104,8 +104,9 @@ fn filled(seed: u64, count: usize) -> (Arc<MemoryDisk>, Node, Vec<Batch>) {
 /// The process may be killed instead, and the power may fail again in the start after either.
 #[test]
 fn no_crash_loses_a_batch_parts_it_from_its_values_or_brings_back_one_that_was_truncated() {
-    for seed in 0..3000 {
+    for seed in 0..4000 {
         let (disk, rng) = (Arc::new(MemoryDisk::new()), &mut SmallRng::seed_from_u64(seed));
+        disk.set_cached(seed >= 3000);
         let (mut node, mut batches) = (Node::open(&disk, false).unwrap(), Vec::new());
         for _ in 0..3 {
             disk.cut_power_after(rng.random_range(0..150));
@@ -158,8 +159,9 @@ fn run_until_an_error(
 /// Trims and compactions recycle files, a purge cuts the tail, and a repair seals it.
 #[test]
 fn no_crash_loses_a_batch_while_the_folder_is_cleaned() {
-    for seed in 0..1000 {
+    for seed in 0..1300 {
         let (disk, rng) = (Arc::new(MemoryDisk::new()), &mut SmallRng::seed_from_u64(seed));
+        disk.set_cached(seed >= 1000);
         let (mut batches, mut start) = (Vec::new(), 0);
         let mut node = Node::open(&disk, false).unwrap();
         for _ in 0..3 {

@@ -108,8 +108,9 @@ impl Rig {
 
 #[test]
 fn no_live_value_is_lost_and_no_truncated_one_returns_wherever_the_power_is_cut() {
-    for seed in 0..150 {
+    for seed in 0..200 {
         let mut rig = Rig::new(seed);
+        rig.disk.set_cached(seed >= 150);
         for _ in 0..400 {
             if rig.rng.random_ratio(1, 25) {
                 rig.disk.cut_power_after(rig.rng.random_range(0..10));

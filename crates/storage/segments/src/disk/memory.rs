@@ -35,6 +35,7 @@ struct Folder {
     spares: Vec<Inode>,
     /// Of the next random number.
     seed: u64,
+    is_cached: bool,
     fail_next_sync: bool,
     changes_until_power_cut: Option<u32>,
     syncs: u64,
@@ -77,6 +78,11 @@ impl MemoryDisk {
     /// Disks with one seed draw the same salts. That of [`MemoryDisk::new`] is 0.
     pub fn with_seed(seed: u64) -> Self {
         Self(Arc::new(Mutex::new(Folder { seed, ..Folder::default() })))
+    }
+
+    /// Whether its files say that they are [cached](File::is_cached). Writers then take another path.
+    pub fn set_cached(&self, is_cached: bool) {
+        self.0.lock().is_cached = is_cached;
     }
 
     /// Loses power and regains it. Each unsynced block and change of names may survive or not,
@@ -328,6 +334,10 @@ impl File for MemoryFile {
         contents.bad_byte.take_if(|it| place.contains(it));
         contents.unsynced.push((place, replaced));
         Ok(())
+    }
+
+    fn is_cached(&self) -> bool {
+        self.folder.lock().is_cached
     }
 
     fn shorten(&self, length: u64) -> io::Result<()> {

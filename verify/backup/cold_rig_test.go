@@ -36,7 +36,7 @@ func startColdSite(t *testing.T, options cluster.Options) *coldSite {
 	return &coldSite{site: startSite(t, options)}
 }
 
-// setColdStorage gives each acceptor PLACE/NAME, or with no place turns cold storage off.
+// setColdStorage gives each node PLACE/NAME, or with no place turns cold storage off.
 func (s *coldSite) setColdStorage(place string) {
 	var config map[string]any
 	text, err := os.ReadFile(s.Config())
@@ -52,7 +52,7 @@ func (s *coldSite) setColdStorage(place string) {
 		node := node.(map[string]any)
 		delete(node, "cold_storage")
 		delete(node, "cold_storage_company")
-		if node["role"] == "acceptor" && place != "" {
+		if place != "" {
 			node["cold_storage"] = fmt.Sprint(place, "/", node["name"])
 			node["cold_storage_company"], node["hot_bytes"] = companies[node["zone"]], "1MiB"
 		}
@@ -63,17 +63,17 @@ func (s *coldSite) setColdStorage(place string) {
 	s.run("apply", "--yes").succeeds("")
 }
 
-type acceptorReport struct {
+type nodeReport struct {
 	Name, Role, State  string
 	ColdBytes          *int64 `json:"cold_bytes"`
 	Offences, Warnings []string
 }
 
-// awaitAcceptors waits until `status` shows each of these as wanted. No other may be taken for a liar meanwhile.
-func (s *coldSite) awaitAcceptors(nodes cluster.Nodes, what string, wanted func(*cluster.Node, acceptorReport) bool) {
+// awaitNodes waits until `status` shows each of these as wanted. No other may be taken for a liar meanwhile.
+func (s *coldSite) awaitNodes(nodes cluster.Nodes, what string, wanted func(*cluster.Node, nodeReport) bool) {
 	s.t.Helper()
 	await(s.t, func() error {
-		var report struct{ Nodes []acceptorReport }
+		var report struct{ Nodes []nodeReport }
 		output, _ := s.Command("status", "--json")
 		if err := json.Unmarshal([]byte(output[max(0, strings.Index(output, "{")):]), &report); err != nil {
 			return fmt.Errorf("%w: %s", err, output)
@@ -95,18 +95,18 @@ func (s *coldSite) awaitAcceptors(nodes cluster.Nodes, what string, wanted func(
 	})
 }
 
-// awaitCold waits until each acceptor is well, and has most of its values in its bucket.
+// awaitCold waits until each node is well, and has most of its values in its bucket.
 func (s *coldSite) awaitCold() {
 	s.t.Helper()
-	s.awaitAcceptors(s.Acceptors(), "moved its values", func(n *cluster.Node, it acceptorReport) bool {
-		isWell := it.State == "voting" && len(it.Warnings) == 0
+	s.awaitNodes(s.Nodes, "moved its values", func(n *cluster.Node, it nodeReport) bool {
+		isWell := slices.Contains([]string{"voting", "leader", "standby"}, it.State) && len(it.Warnings) == 0
 		return isWell && it.ColdBytes != nil && *it.ColdBytes > 2*hotBytes && localBytes(n) <= hotBytes
 	})
 }
 
 func (s *coldSite) awaitWarning(nodes cluster.Nodes, text string) {
 	s.t.Helper()
-	s.awaitAcceptors(nodes, "said "+text, func(_ *cluster.Node, it acceptorReport) bool {
+	s.awaitNodes(nodes, "said "+text, func(_ *cluster.Node, it nodeReport) bool {
 		warnings := strings.Join(it.Warnings, "; ")
 		if strings.Contains(warnings, "damaged") {
 			s.t.Fatalf("%s takes values for lost: %s", it.Name, warnings)
@@ -143,11 +143,11 @@ func filesBelow(folder string, parts ...string) map[string]int64 {
 	return files
 }
 
-// awaitOneObjectForEachStub holds the folders below place against the acceptors' disks.
+// awaitOneObjectForEachStub holds the folders below place against the nodes' disks.
 func (s *coldSite) awaitOneObjectForEachStub(place string) {
 	s.t.Helper()
 	await(s.t, func() error {
-		for _, n := range s.Acceptors() {
+		for _, n := range s.Nodes {
 			objects, stubs := filesBelow(filepath.Join(place, n.Name), ".cold"), filesBelow(n.Data(), ".cold")
 			if len(objects) != len(stubs) {
 				return fmt.Errorf("%s has %d objects for %d stubs", n, len(objects), len(stubs))

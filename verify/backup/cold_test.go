@@ -41,7 +41,7 @@ func TestColdStorageInS3OutlastsAnOutageAndEveryKeeper(t *testing.T) {
 		must(t, nodes.Start())
 	}
 	acceptors := s.Acceptors()
-	restart(acceptors, env)
+	restart(s.Nodes, env)
 	s.admit(0, 200)
 	s.setColdStorage("s3://vault/cold")
 	s.admit(200, 400)
@@ -56,14 +56,14 @@ func TestColdStorageInS3OutlastsAnOutageAndEveryKeeper(t *testing.T) {
 	// Every bucket hangs, across an election and the restart of more acceptors than can be spared.
 	valve.Lock()
 	s.admit(400, 450)
-	s.awaitWarning(acceptors, "cold storage is away")
+	s.awaitWarning(s.Nodes, "cold storage is away")
 	leader, err := s.Leader()
 	must(t, err)
 	restart(acceptors[:3].And(leader), env)
 	s.admit(450, 500)
 	// Longer than a challenge may be ignored.
 	for until := time.Now().Add(15 * time.Second); time.Now().Before(until); time.Sleep(time.Second) {
-		s.awaitWarning(acceptors, "cold storage is away")
+		s.awaitWarning(s.Nodes, "cold storage is away")
 	}
 	for _, n := range s.Nodes {
 		if log, _ := os.ReadFile(n.Log()); bytes.Contains(log, []byte("should be replaced")) {
@@ -95,7 +95,7 @@ func TestColdStorageIsRepairedAndCanBeTurnedOff(t *testing.T) {
 	objectsOf := func(n *cluster.Node) []string {
 		return slices.Sorted(maps.Keys(filesBelow(filepath.Join(place, n.Name), ".cold")))
 	}
-	for _, n := range acceptors {
+	for _, n := range s.Nodes {
 		for _, path := range objectsOf(n) {
 			if object, _ := os.ReadFile(path); bytes.Contains(object, []byte(secret)) {
 				t.Fatalf("%s shows a record", path)
@@ -140,7 +140,7 @@ func TestColdStorageIsRepairedAndCanBeTurnedOff(t *testing.T) {
 	s.awaitOneObjectForEachStub(place)
 
 	s.setColdStorage("")
-	s.awaitAcceptors(acceptors, "left its bucket", func(_ *cluster.Node, it acceptorReport) bool { return it.ColdBytes == nil })
+	s.awaitNodes(s.Nodes, "left its bucket", func(_ *cluster.Node, it nodeReport) bool { return it.ColdBytes == nil })
 	if left := filesBelow(place, ""); len(left) > 0 {
 		t.Fatalf("the buckets still have %v", left)
 	}
@@ -172,14 +172,15 @@ func TestColdStorageLevelsOffThroughCrashesErasureAndARedeal(t *testing.T) {
 				s.admit(patient, patient+1)
 			}
 			if patient == patients/2 {
-				cluster.Nodes{n}.Kill()
+				cluster.Nodes{n, s.Keepers()[round%3]}.Kill()
 				must(t, s.Nodes.Start())
 			}
 		}
 	}
 	awaitLevel := func() {
-		s.awaitAcceptors(s.Acceptors(), "levelled off", func(_ *cluster.Node, it acceptorReport) bool {
-			return it.ColdBytes != nil && *it.ColdBytes < 3*shareBytes
+		s.awaitNodes(s.Nodes, "levelled off", func(_ *cluster.Node, it nodeReport) bool {
+			shares := map[string]int64{"acceptor": 1, "keeper": 3}[it.Role]
+			return it.ColdBytes != nil && *it.ColdBytes < 3*shares*shareBytes
 		})
 		s.awaitCold()
 		s.awaitOneObjectForEachStub(place)
@@ -224,7 +225,7 @@ func TestColdStorageHoldsMoreThanTheQuotaAlsoInARefill(t *testing.T) {
 	refill(s.Acceptors()[:2])
 	s.admit(0, 1000)
 	refill(s.Acceptors()[:1])
-	s.awaitAcceptors(s.Acceptors()[:2], "kept within its quota", func(n *cluster.Node, it acceptorReport) bool {
+	s.awaitNodes(s.Acceptors()[:2], "kept within its quota", func(n *cluster.Node, it nodeReport) bool {
 		isWell := it.State == "voting" && !strings.Contains(strings.Join(it.Warnings, ""), "space")
 		return isWell && it.ColdBytes != nil && *it.ColdBytes > 14<<20 && localBytes(n) < 12<<20
 	})

@@ -329,7 +329,7 @@ fn a_bucket_must_be_its_nodes_companys_alone() {
 #[test]
 fn cold_storage_that_cannot_be_meant_is_refused() {
     let refused = |all: &[(String, String)], phrase| assert_refused(&edits(all), &["line", phrase]);
-    refused(&[bucket("keeper-a1", "s3://a", "site-a")], "only acceptors can");
+    refused(&[bucket("keeper-a1", "s3://a", "provider-a")], "would hold a further");
     refused(&[bucket("acceptor-3", "s3://id:secret@a", "provider-a")], "in the node's environment");
     refused(&[bucket("acceptor-3", "gs://a", "provider-a")], "s3://BUCKET/PREFIX");
     refused(&[cold("acceptor-3", "cold_storage = 'cold'")], "whole path");

@@ -12,7 +12,7 @@ use paxos::{
 };
 use store::gc::Scanned;
 use store::{
-    Applier, Compaction, Flusher, FoundValues, Maintainer, Progress, Ran, Snapshot, ValueSearch,
+    Applier, BucketWaits, Compaction, Flusher, FoundValues, Maintainer, Progress, Ran, Snapshot, ValueSearch,
     Wanted,
 };
 
@@ -30,6 +30,8 @@ pub struct Job {
     pub(crate) begun_at: Duration,
     /// If it has this, it may take long without having hung.
     pub(crate) progress: Option<Progress>,
+    /// None in the lanes that never read a bucket.
+    pub(crate) waits: Option<BucketWaits>,
     work: Box<dyn FnOnce() -> Result<Finished, store::Error> + Send>,
 }
 
@@ -51,6 +53,7 @@ pub struct Done {
     pub(crate) lane: Lane,
     pub(crate) begun_at: Duration,
     pub(crate) progress: Option<Progress>,
+    pub(crate) waits: Option<BucketWaits>,
     pub(crate) result: Result<Finished, store::Error>,
 }
 
@@ -196,12 +199,18 @@ impl Job {
             padding_bytes: 0,
             begun_at: Duration::ZERO,
             progress: None,
+            waits: matches!(lane, Lane::Maintainer | Lane::Compactor | Lane::Any)
+                .then(BucketWaits::default),
             work: Box::new(work),
         }
     }
 
     pub fn run(self) -> Done {
-        let Self { lane, begun_at, progress, work, .. } = self;
-        Done { lane, begun_at, progress, result: work() }
+        let Self { lane, begun_at, progress, waits, work, .. } = self;
+        let result = match &waits {
+            Some(waits) => waits.during(work),
+            None => work(),
+        };
+        Done { lane, begun_at, progress, waits, result }
     }
 }

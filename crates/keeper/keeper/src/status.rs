@@ -50,6 +50,8 @@ pub struct Status {
     pub live_bytes: u64,
     /// The log's files on this keeper.
     pub disk_bytes: u64,
+    #[serde(default)]
+    pub cold_storage: Option<store::ColdStatus>,
     /// Whether this keeper's disk is nearly full or, if it leads, too many acceptors' are.
     pub low_on_space: bool,
     /// See [`store::Usage::clear_bytes`].

@@ -4,8 +4,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use buckets::{ColdStorage, Orders, Owner};
-use config::Place;
+use buckets::{ColdStorage, OFF_PAUSE, Orders, Owner, PAUSE, Setting};
 use net::Identity;
 use parking_lot::Mutex;
 use paxos::{Acceptor, ShardId};
@@ -13,30 +12,19 @@ use segments::Disk;
 
 use crate::{Result, ShareReader};
 
-/// How long its thread rests when it has nothing to do: with cold storage, and without.
-const PAUSE: Duration = Duration::from_millis(50);
-const OFF_PAUSE: Duration = Duration::from_secs(1);
-
-/// A file takes at most this part of `hot_bytes`, since a few are being written or moved at any time.
-const FILE_DIVISOR: u64 = 8;
-
 pub type SharedStatus = Arc<Mutex<Option<buckets::Status>>>;
 
 pub struct Cold {
     storage: ColdStorage,
     identity: Identity,
     share_reader: ShareReader,
-    /// As last set for this generation of the node. Its successor may be at another company.
-    setting: (Option<Place>, u64),
+    setting: Setting,
     pub status: SharedStatus,
 }
 
 /// The most that a file of fragments should take.
 pub fn file_bytes_max(identity: &Identity) -> u64 {
-    match setting(identity) {
-        Some((Some(_), hot_bytes)) => hot_bytes / FILE_DIVISOR,
-        _ => u64::MAX,
-    }
+    Setting::of(identity).file_bytes_max()
 }
 
 impl Cold {
@@ -48,10 +36,9 @@ impl Cold {
         share_reader: ShareReader,
         disk: Arc<dyn Disk>,
     ) -> Result<Self> {
-        let owner =
-            Owner { cluster: identity.cluster().id, node: identity.node().name.clone(), shard };
+        let owner = Owner::of(&identity, shard);
         let storage = ColdStorage::new(share_reader.fragments.clone(), disk, owner)?;
-        let (setting, status) = ((None, u64::MAX), Arc::default());
+        let (setting, status) = (Setting::of(&identity), Arc::default());
         let mut cold = Self { storage, identity, share_reader, setting, status };
         if cold.share_reader.fragments.has_cold_files() {
             cold.step(false, false)?;
@@ -81,15 +68,12 @@ impl Cold {
     }
 
     fn step(&mut self, is_whole: bool, is_retired: bool) -> Result<bool> {
-        if let Some(setting) = setting(&self.identity) {
-            self.setting = setting;
-        }
-        let ((place, hot_bytes), share_reader) = (self.setting.clone(), &self.share_reader);
+        self.setting.follow(&self.identity);
+        let share_reader = &self.share_reader;
         let usable_bytes = share_reader.fragments.local_bytes() + share_reader.spare_bytes();
         let orders = Orders {
-            place: place.filter(|_| !is_retired),
-            // The disk may be smaller than that, and must keep room for what is on its way.
-            hot_bytes: hot_bytes.min(usable_bytes / 4 * 3),
+            place: self.setting.place.clone().filter(|_| !is_retired),
+            hot_bytes: self.setting.hot_bytes(usable_bytes),
             committed: share_reader.committed(),
             room_bytes: share_reader.spare_bytes(),
             generation: self.identity.node().generation,
@@ -105,13 +89,4 @@ impl Cold {
         *self.status.lock() = self.storage.status();
         Ok(has_more)
     }
-}
-
-/// What is committed, or else in the file. None if that is for another generation of the node.
-fn setting(identity: &Identity) -> Option<(Option<Place>, u64)> {
-    let (view, own) = (identity.view(), identity.node());
-    let cluster = view.committed_or_file();
-    let node = cluster.node(&own.name).filter(|it| it.generation == own.generation)?;
-    let place = node.cold_storage.clone().filter(|_| config::is_upgraded(view.protocol()));
-    Some((place, cluster.tuning_of(node).hot_bytes()))
 }

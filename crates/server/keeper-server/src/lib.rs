@@ -11,6 +11,8 @@ mod balance;
 pub mod begun;
 mod calls;
 mod clock;
+mod cold;
+mod cold_reads;
 mod confirmations;
 pub mod disk_key;
 mod driver;

@@ -12,6 +12,7 @@ use membership::View;
 use paxos::{KeeperId, Opening, ShardId, Signed};
 use store::StateMachine;
 
+use crate::cold::Cold;
 use crate::shard::Running;
 use crate::{Host, inquiry};
 
@@ -39,6 +40,7 @@ pub(crate) struct ShardManager {
     /// be established.
     shown: Option<Signed<Opening>>,
     is_erased: bool,
+    cold: Cold,
 }
 
 impl ShardFactory {
@@ -66,8 +68,9 @@ impl ShardFactory {
 impl ShardManager {
     /// Returns once the shard is open, if this node is a member.
     pub async fn start(factory: Arc<ShardFactory>, shard: ShardId) -> Result<Self> {
+        let cold = Cold::new(factory.host.identity(), shard);
         let mut manager =
-            Self { factory, shard, running: None, folder: None, shown: None, is_erased: false };
+            Self { factory, shard, running: None, folder: None, shown: None, is_erased: false, cold };
         manager.settle().await?;
         Ok(manager)
     }
@@ -83,7 +86,7 @@ impl ShardManager {
             if let Some(running) = self.running.take() {
                 let guide = inquiry::guide(running.handle.clone(), &host, key, self.shard, &known);
                 let ended = tokio::select! {
-                    ended = running.until_displaced(host.site_keys()) => ended,
+                    ended = running.until_displaced(host.site_keys(), &self.cold) => ended,
                     never = guide => match never {},
                 };
                 host.set_keeper(self.shard, None);
@@ -119,13 +122,8 @@ impl ShardManager {
             // Otherwise the directory may merely be from before this keeper joined.
             && !view.latest().shard(shard).keepers.contains(name)
         {
-            let held = self.folder.take();
-            let close_and_erase = move || {
-                drop(held);
-                erase(&folder)
-            };
             // A folder that is left behind holds up `blindlog erase`, and the next start tries again.
-            if let Err(error) = tokio::task::spawn_blocking(close_and_erase).await? {
+            if let Err(error) = self.cold.erase(&folder, self.folder.take(), erase).await {
                 tracing::warn!("cannot erase a shard that has moved away: {error}");
             }
             self.is_erased = true;
@@ -154,6 +152,7 @@ impl ShardManager {
         let node = cluster.node(&own.name).unwrap_or(own);
         let (tuning, shards) =
             (self.factory.host.identity().tuning_in(cluster), cluster.shards().len() as u64);
+        let cold = buckets::Setting::of(self.factory.host.identity());
         let machine = (self.factory.machine)();
         let views = self.factory.host.identity().views();
         Settings {
@@ -173,6 +172,7 @@ impl ShardManager {
                 shards,
                 sealer: dealing::Sealer::new(cluster.sharing, cluster.quorums()),
                 keyring: self.factory.keyring.clone(),
+                value_file_bytes: tuning.segment_bytes.min(cold.file_bytes_max()),
                 derive: machine.derive(),
                 uptime: store::Uptime::now,
                 ..store::Options::new(cluster.id, shard, &tuning)

@@ -11,6 +11,7 @@ use paxos::{KeyChange, Opening, ShardId, Signed};
 use store::{Folder, Store};
 use tokio::sync::{oneshot, watch};
 
+use crate::cold::Cold;
 use crate::driver::Driver;
 use crate::host::CONFIGURATION_SHARD;
 use crate::links::Links;
@@ -18,7 +19,7 @@ use crate::mailbox::Inbox;
 use crate::published::Published;
 use crate::site_key::Held;
 use crate::workers::Workers;
-use crate::{Applied, Handle, Ways, machine};
+use crate::{Applied, Handle, Ways, cold_reads, machine};
 
 /// How soon a new leader looks whether its log has the latest configuration.
 const COPY_INTERVAL: Duration = Duration::from_millis(50);
@@ -78,11 +79,14 @@ impl Running {
     pub async fn until_displaced(
         self,
         site_keys: watch::Receiver<Held>,
+        cold: &Cold,
     ) -> Result<Signed<Opening>> {
         tokio::select! {
             ended = self.ended => ended?,
             never = pass_on_openings(&self.handle, self.shard) => match never {},
             never = pass_on_site_keys(&self.handle, site_keys) => match never {},
+            never = cold.run(&self.handle) => match never {},
+            never = cold_reads::serve(&self.handle) => match never {},
             never = trim_former_site_key(&self.handle) => match never {},
             never = copy_configurations(&self.handle, self.shard) => match never {},
         }

@@ -7,9 +7,7 @@ use std::io;
 
 use config::Place;
 use segments::Disk;
-use values::cold::FolderId;
-
-pub const EXTENSION: &str = ".bucket";
+use values::cold::{BINDING_EXTENSION, FolderId};
 
 /// More than any path.
 const BYTES_MAX: usize = 8 << 10;
@@ -22,7 +20,7 @@ pub struct Binding {
 
 impl Binding {
     pub fn find(disk: &dyn Disk) -> io::Result<Option<Self>> {
-        let id = |(name, _): &(String, u64)| FolderId::parse(name.strip_suffix(EXTENSION)?);
+        let id = |(name, _): &(String, u64)| FolderId::of_binding(name);
         let Some(folder) = disk.list()?.iter().find_map(id) else { return Ok(None) };
         let bytes = disk.open(&name(folder))?.read_at(0, BYTES_MAX).unwrap_or_default();
         Ok(Some(Self { folder, place: decode(&bytes) }))
@@ -46,7 +44,7 @@ impl Binding {
 }
 
 fn name(folder: FolderId) -> String {
-    format!("{folder}{EXTENSION}")
+    format!("{folder}{BINDING_EXTENSION}")
 }
 
 fn decode(bytes: &[u8]) -> Option<Place> {

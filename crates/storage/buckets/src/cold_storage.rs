@@ -6,6 +6,7 @@
 //! | A place | The same | Moves old files there |
 //! | A place | Another, or none | Brings all files back, empties the place, and unbinds it |
 
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,11 +14,14 @@ use std::time::{Duration, Instant};
 use config::Place;
 use paxos::Slot;
 use segments::{Disk, Error, Result};
-use serde::{Deserialize, Serialize};
 use values::Values;
-use values::cold::{Fault, FolderId, Mover};
+use values::cold::{Bucket, Fault, FolderId, Mover, Status};
 
 use crate::{Binding, ObjectBucket, Owner};
+
+/// How long to rest after a step that had nothing to do: with cold storage, and without.
+pub const PAUSE: Duration = Duration::from_millis(50);
+pub const OFF_PAUSE: Duration = Duration::from_secs(1);
 
 /// Also the pause after a fault.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
@@ -36,22 +40,6 @@ pub struct Orders {
     pub generation: u32,
     /// Whether it lacks no value, and no earlier folder of this node has a vote any more.
     pub is_whole: bool,
-}
-
-/// What operators are told.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Status {
-    /// In the bucket.
-    pub cold_bytes: u64,
-    /// Of values on the disk, and the most that this should be.
-    pub hot_bytes: u64,
-    pub hot_bytes_max: u64,
-    /// The bucket cannot be read.
-    pub is_away: bool,
-    /// The files are being brought back.
-    pub is_leaving: bool,
-    /// Why the last step failed.
-    pub fault: Option<String>,
 }
 
 pub struct ColdStorage {
@@ -189,9 +177,25 @@ impl ColdStorage {
         // A stub that a crash brought back would name an object that nobody can find.
         self.disk.sync_names()?;
         Binding::remove(&*self.disk, *folder)?;
+        self.values.forget_bucket();
         (self.session, self.status) = (None, Status::default());
         Ok(())
     }
+}
+
+/// For a folder that is about to be erased, and that nothing works on: deletes its objects, and those
+/// of the node's earlier folders.
+pub fn delete_objects(disk: &dyn Disk, owner: &Owner) -> io::Result<()> {
+    let Some(Binding { folder: own, place: Some(place) }) = Binding::find(disk)? else {
+        return Ok(());
+    };
+    let (bucket, is_due) = (ObjectBucket::new(place, owner), |it: FolderId| it.generation <= own.generation);
+    for (key, _) in bucket.list("")? {
+        if key.split_once('/').and_then(|(id, _)| FolderId::parse(id)).is_some_and(is_due) {
+            bucket.delete(&key)?;
+        }
+    }
+    bucket.delete_half_written(is_due)
 }
 
 impl Session {
@@ -205,7 +209,8 @@ impl Session {
         lost: impl FnMut(Range<Slot>),
     ) -> Result<bool, Fault> {
         let was_away = values.is_bucket_away();
-        let mut is_due = was_away || now >= self.check_at || orders.is_whole && !self.is_swept;
+        let must_sweep = orders.is_whole && (!self.is_swept || self.mover.is_check_requested());
+        let mut is_due = was_away || now >= self.check_at || must_sweep;
         if !is_due && now >= self.probe_at {
             self.probe_at = now + PROBE_INTERVAL;
             is_due = !self.mover.probe()?;

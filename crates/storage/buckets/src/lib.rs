@@ -6,6 +6,7 @@
 mod binding;
 mod cold_storage;
 mod object_bucket;
+mod setting;
 
 use std::sync::Arc;
 
@@ -16,9 +17,11 @@ use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
 
-pub use binding::{Binding, EXTENSION as BINDING_EXTENSION};
-pub use cold_storage::{ColdStorage, Orders, Status};
+pub use binding::Binding;
+pub use cold_storage::{ColdStorage, OFF_PAUSE, Orders, PAUSE, delete_objects};
 pub use object_bucket::{ObjectBucket, Owner};
+pub use setting::Setting;
+pub use values::cold::{BINDING_EXTENSION, Status};
 
 /// For one try. Objects go many at a time, so on a slow link each takes long.
 const REQUEST_TIMEOUT: &str = "5min";

@@ -43,6 +43,12 @@ pub struct Owner {
     pub shard: ShardId,
 }
 
+impl Owner {
+    pub fn of(identity: &net::Identity, shard: ShardId) -> Self {
+        Self { cluster: identity.cluster().id, node: identity.node().name.clone(), shard }
+    }
+}
+
 pub struct ObjectBucket {
     place: Place,
     prefix: String,

@@ -158,19 +158,23 @@ impl Bodies<'_> {
         let synced = self.entries.synced();
         let addresses = cold.iter().filter_map(|(place, _)| place.value);
         let written = addresses.clone().filter(|address| address.slot < synced);
-        let (found, mut absent) = (self.entries.values.get_all(written.collect())?, Vec::new());
+        let (found, in_bucket) = self.entries.values.get_local(written.collect())?;
+        let (mut absent, mut unfetched) = (Vec::new(), Vec::new());
         for ((place, position), address) in cold.iter().zip(addresses) {
             let stored = found.binary_search_by_key(&address, |it| it.address).ok();
             match stored.map(|at| found[at].clone()).or_else(|| self.demand.get(address)) {
                 Some(value) => bodies[*position] = value.body.as_bytes().clone(),
+                None if in_bucket.binary_search(&address).is_ok() => unfetched.push(place),
                 None => absent.push(place),
             }
         }
-        if absent.is_empty() {
+        if absent.is_empty() && unfetched.is_empty() {
             return Ok(());
         }
         self.entries.values.report(absent.iter().filter_map(|place| place.value));
-        Err(Error::Missing(self.demand.want(absent.into_iter().filter_map(Place::value_ref))))
+        let mut wanted = self.demand.want(absent.into_iter().filter_map(Place::value_ref));
+        wanted.add(self.demand.want_cold(unfetched.into_iter().filter_map(Place::value_ref)));
+        Err(Error::Missing(wanted))
     }
 }
 

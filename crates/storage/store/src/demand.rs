@@ -4,6 +4,9 @@
 //! a [`Wanted`]. For as long as that lives the keeper fetches the values, and once they have come
 //! they stay in memory. So the next try finds them, and a request that ends leaves nothing behind.
 //!
+//! A value in cold storage is wanted in the same way, so that no request's thread waits for a bucket.
+//! It has a queue of its own, and other nodes are asked only once it has been [passed on](Demand::pass_on).
+//!
 //! Requests take turns by bytes, so a small one never waits for all of a large one's values.
 //!
 //! The values are not written from here, since each that came out of turn would begin a file of its own.
@@ -41,17 +44,29 @@ pub struct Wanted(BTreeMap<Address, Arc<Hold>>);
 #[derive(Default)]
 struct Wants {
     by_address: BTreeMap<Address, Want>,
-    /// Those that have not come.
-    awaited: BTreeMap<Turn, Address>,
-    /// The bytes of the furthest turn that has been taken. A new request's turns begin there.
-    front: u64,
+    /// Those that have not come, and are asked of other nodes.
+    awaited: Queue,
+    /// Those that the bucket has yet to be asked for.
+    cold: Queue,
+    /// Is woken when `cold` grows.
+    cold_fetcher: Option<Waker>,
+    is_closed: bool,
     next_serial: u64,
     bytes: u64,
 }
 
+#[derive(Default)]
+struct Queue {
+    turns: BTreeMap<Turn, Address>,
+    /// The bytes of the furthest turn that has been taken. A new request's turns begin there.
+    front: u64,
+}
+
 struct Want {
     value: ValueRef,
-    /// That of its first hold.
+    /// It is left to the bucket.
+    is_cold: bool,
+    /// That of its first hold, or a new one once it has been passed on.
     serial: u64,
     /// The earliest that any request has given it.
     turn: Turn,
@@ -68,17 +83,78 @@ struct Hold {
 impl Demand {
     /// `values` must be committed.
     pub fn want(&self, values: impl IntoIterator<Item = ValueRef>) -> Wanted {
+        self.want_from(values, false)
+    }
+
+    /// The same for values that lie in the bucket.
+    pub(crate) fn want_cold(&self, values: impl IntoIterator<Item = ValueRef>) -> Wanted {
+        let wanted = self.want_from(values, true);
+        let fetcher = self.0.lock().cold_fetcher.take_if(|_| !wanted.0.is_empty());
+        fetcher.into_iter().for_each(Waker::wake);
+        wanted
+    }
+
+    fn want_from(&self, values: impl IntoIterator<Item = ValueRef>, is_cold: bool) -> Wanted {
         let mut bytes = 0;
         let holds = values.into_iter().filter_map(|value| {
             let bytes_before = bytes;
             bytes += cost(&value);
-            self.hold(value, bytes_before)
+            self.hold(value, bytes_before, is_cold)
         });
         Wanted(holds.map(|hold| (hold.address, Arc::new(hold))).collect())
     }
 
+    /// Whether nothing is wanted of other nodes.
     pub fn is_met(&self) -> bool {
-        self.0.lock().awaited.is_empty()
+        self.0.lock().awaited.turns.is_empty()
+    }
+
+    /// Ready once [`Demand::take_cold`] has something, or with false once the store has been closed.
+    /// Only one task may wait for it.
+    pub fn poll_cold(&self, cx: &Context) -> Poll<bool> {
+        let mut wants = self.0.lock();
+        if wants.is_closed || !wants.cold.turns.is_empty() {
+            return Poll::Ready(!wants.is_closed);
+        }
+        wants.cold_fetcher = Some(cx.waker().clone());
+        Poll::Pending
+    }
+
+    /// The next values to ask the bucket for, about `bytes_max` of them. Each must then be delivered
+    /// or passed on.
+    pub fn take_cold(&self, count_max: usize, bytes_max: u64) -> Vec<ValueRef> {
+        let Wants { cold, by_address, .. } = &mut *self.0.lock();
+        let (mut page, mut bytes) = (Vec::new(), 0);
+        while page.len() < count_max
+            && bytes < bytes_max
+            && let Some((turn, address)) = cold.turns.pop_first()
+        {
+            cold.front = turn.0.max(cold.front);
+            bytes += cost(&by_address[&address].value);
+            page.push(by_address[&address].value.clone());
+        }
+        page
+    }
+
+    /// Has other nodes asked for those of `values` that the bucket has not given, in this order.
+    pub fn pass_on(&self, values: &[ValueRef]) {
+        let Wants { awaited, cold, by_address, next_serial, .. } = &mut *self.0.lock();
+        let mut bytes = awaited.front;
+        for value in values {
+            let want = by_address.get_mut(&value.address);
+            let Some(want) = want.filter(|it| it.is_cold && it.body.is_none()) else { continue };
+            cold.turns.remove(&want.turn);
+            // By its old number a leader would think that the other keepers have had their round.
+            (want.is_cold, want.serial, want.turn) = (false, *next_serial, (bytes, *next_serial));
+            awaited.turns.insert(want.turn, value.address);
+            (bytes, *next_serial) = (bytes + cost(value), *next_serial + 1);
+        }
+    }
+
+    pub(crate) fn close(&self) {
+        let mut wants = self.0.lock();
+        wants.is_closed = true;
+        wants.cold_fetcher.take().into_iter().for_each(Waker::wake);
     }
 
     /// Whatever is first wanted from now on gets this number or a higher one.
@@ -89,8 +165,8 @@ impl Demand {
     /// The next value from `cursor` on that has not come, of those with serial numbers below
     /// `serial_end`. Moves `cursor` past all that it has looked at.
     pub fn take_turn(&self, cursor: &mut Turn, serial_end: u64) -> Option<ValueRef> {
-        let Wants { awaited, by_address, front, .. } = &mut *self.0.lock();
-        let want = awaited.range(*cursor..).find_map(|(&(bytes, serial), address)| {
+        let Wants { awaited: Queue { turns, front }, by_address, .. } = &mut *self.0.lock();
+        let want = turns.range(*cursor..).find_map(|(&(bytes, serial), address)| {
             *cursor = (bytes, serial + 1);
             Some(&by_address[address]).filter(|it| it.serial < serial_end)
         })?;
@@ -106,7 +182,9 @@ impl Demand {
             let Some(want) = wants.by_address.get_mut(address) else { continue };
             let is_its = body.fingerprint() == Some(want.value.key.fingerprint())
                 && body.len() == want.value.len as usize;
-            if is_its && wants.awaited.remove(&want.turn).is_some() {
+            if is_its && want.body.is_none() {
+                let queue = if want.is_cold { &mut wants.cold } else { &mut wants.awaited };
+                queue.turns.remove(&want.turn);
                 want.body = Some(body.clone());
                 wakers.extend(want.holds.iter_mut().filter_map(|(_, waker)| waker.take()));
             }
@@ -119,10 +197,12 @@ impl Demand {
         Some(Value { address, body })
     }
 
-    fn hold(&self, value: ValueRef, bytes_before: u64) -> Option<Hold> {
+    fn hold(&self, value: ValueRef, bytes_before: u64, is_cold: bool) -> Option<Hold> {
         let wants = &mut *self.0.lock();
         let (address, serial) = (value.address, wants.next_serial);
-        let turn = (wants.front + bytes_before, serial);
+        let is_cold = wants.by_address.get(&address).map_or(is_cold, |it| it.is_cold);
+        let queue = if is_cold { &mut wants.cold } else { &mut wants.awaited };
+        let turn = (queue.front + bytes_before, serial);
         let is_early = bytes_before + cost(&value) <= FIRST_BYTES;
         let bytes_max = BYTES_MAX + if is_early { RESERVE_BYTES } else { 0 };
         let want = match wants.by_address.entry(address) {
@@ -130,12 +210,13 @@ impl Demand {
             Entry::Vacant(_) if wants.bytes + cost(&value) > bytes_max => return None,
             Entry::Vacant(place) => {
                 wants.bytes += cost(&value);
-                wants.awaited.insert(turn, address);
-                place.insert(Want { value, serial, turn, body: None, holds: Vec::with_capacity(1) })
+                queue.turns.insert(turn, address);
+                let holds = Vec::with_capacity(1);
+                place.insert(Want { value, is_cold, serial, turn, body: None, holds })
             }
         };
-        if turn < want.turn && wants.awaited.remove(&want.turn).is_some() {
-            wants.awaited.insert(turn, address);
+        if turn < want.turn && queue.turns.remove(&want.turn).is_some() {
+            queue.turns.insert(turn, address);
             want.turn = turn;
         }
         want.holds.push((serial, None));
@@ -147,6 +228,10 @@ impl Demand {
 impl Wanted {
     pub fn add(&mut self, more: Self) {
         self.0.extend(more.0);
+    }
+
+    pub(crate) fn contains(&self, address: Address) -> bool {
+        self.0.contains_key(&address)
     }
 
     pub fn forget_below(&mut self, slot: Slot) {
@@ -194,7 +279,8 @@ impl Drop for Hold {
         want.holds.remove(want.position_of(self));
         if want.holds.is_empty() {
             wants.bytes -= cost(&want.value);
-            wants.awaited.remove(&want.turn);
+            let queue = if want.is_cold { &mut wants.cold } else { &mut wants.awaited };
+            queue.turns.remove(&want.turn);
             wants.by_address.remove(&self.address);
         }
     }

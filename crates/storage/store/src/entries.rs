@@ -139,6 +139,11 @@ impl Entries {
     }
 
     pub fn bytes_on_disk(&self) -> u64 {
+        self.log.bytes_on_disk() + self.values.files.local_bytes()
+    }
+
+    /// On the disk and in cold storage.
+    pub fn stored_bytes(&self) -> u64 {
         self.log.bytes_on_disk() + self.values.files.bytes_on_disk()
     }
 

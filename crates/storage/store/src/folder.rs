@@ -44,9 +44,12 @@ struct Opened {
 }
 
 impl Folder {
+    /// The subfolder with the log and the values.
+    pub const LOG: &str = "log";
+
     /// Creates the folder if need be, and keeps other processes out of it.
     pub fn lock(path: &Path, options: Options) -> Result<Self> {
-        let disk = RealDisk::open(path.join("log")).map_err(|error| match error.kind() {
+        let disk = RealDisk::open(path.join(Self::LOG)).map_err(|error| match error.kind() {
             io::ErrorKind::ResourceBusy => Error::Locked,
             _ => error.into(),
         })?;
@@ -57,12 +60,16 @@ impl Folder {
 
     /// Whether there is a store at `path` whose log opens only with its keyring. It changes nothing.
     pub fn is_encrypted(path: &Path) -> io::Result<bool> {
-        let files = folders::entries(&path.join("log"))?;
+        let files = folders::entries(&path.join(Self::LOG))?;
         Ok(files.iter().any(|file| segments::is_encrypted(&file.file_name().to_string_lossy())))
     }
 
     pub fn new(disk: Arc<dyn Disk>, index: Arc<dyn Index>, options: Options) -> Self {
         Self { index, disk, options, opened: Arc::default() }
+    }
+
+    pub fn disk(&self) -> Arc<dyn Disk> {
+        self.disk.clone()
     }
 
     /// Loads the last checkpoint and replays the committed entries after it. A new store begins
@@ -215,6 +222,8 @@ impl Store {
 fn close(opened: &mut Option<Opened>) {
     if let Some(Opened { shared, writers }) = &opened.take() {
         shared.fail(&Error::Replaced);
+        shared.demand.close();
+        shared.entries.values.files.stop_moves();
         let _idle = shared.maintenance.write();
         writers.lock().take();
     }

@@ -26,6 +26,8 @@ mod applier;
 mod batch;
 mod bodies;
 mod cache;
+mod cold_files;
+mod cold_rows;
 mod commit_file;
 mod compaction;
 mod demand;
@@ -78,6 +80,7 @@ pub use batch::{
     Written, created_values, has_all_values, references, rekey_values, trim_point, writes,
 };
 pub use cache::{Cache, EXPIRY_INTERVAL};
+pub use cold_files::ColdFiles;
 pub use compaction::Compaction;
 pub use demand::{Demand, Wanted};
 pub use derived::{Derive, Derived, Head};
@@ -104,6 +107,7 @@ pub use totals::{Pass, PassProgress};
 pub use transaction::Transaction;
 pub use uptime::Uptime;
 pub use value_search::{FoundValues, ValueSearch};
+pub use values::cold::{Status as ColdStatus, Waits as BucketWaits};
 pub use warmer::Warmer;
 
 /// Stands for a client's name, by which time and memory are shared. Keepers' own commands have the default.

@@ -97,7 +97,7 @@ impl Maintainer {
     /// Says that time has passed, which paces the scrub and the watch on free space.
     pub fn tick(&mut self, elapsed: Duration) {
         let index = self.shared.state().checkpoint.size();
-        let bytes = self.shared.entries.bytes_on_disk() + index.young_bytes + index.old_bytes;
+        let bytes = self.shared.entries.stored_bytes() + index.young_bytes + index.old_bytes;
         self.scrubber.earn(elapsed, self.shared.options.scrub_pace.bytes_per_second(bytes));
         self.collector.tick(elapsed);
         self.rested += elapsed;
@@ -332,6 +332,9 @@ impl Maintainer {
     }
 
     fn scrub(&mut self) -> Result<()> {
+        if self.shared.entries.values.has_lost_objects.swap(false, Ordering::Relaxed) {
+            self.collector.look_for_lost_files();
+        }
         while self.scrubber.has_work() {
             let end = self.durable_end(&self.shared.state());
             if self.scrubber.step(&self.shared, end)? {

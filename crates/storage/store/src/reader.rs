@@ -105,10 +105,12 @@ impl Reader {
     }
 
     /// A refill that cannot end stops well above the reserve, since a shortage would cost the history.
+    /// So does one that is faster than cold storage.
     pub fn refill_bytes_max(&self) -> u64 {
         // All shards see the same room, and ask for their pages at once.
         let shards = self.shared.options.shards;
-        if self.lacks_room_for_values() { self.ample_bytes() / shards } else { u64::MAX }
+        let is_tight = self.lacks_room_for_values() || self.shared.entries.values.files.is_offloading();
+        if is_tight { self.ample_bytes() / shards } else { u64::MAX }
     }
 
     /// Whether the index was made from the log since the opening, or has passed the census.
@@ -261,7 +263,8 @@ impl Reader {
     /// By how much it is low, if at all. A quota that is too small even without so many bytes of
     /// history does not count.
     pub fn curable_short_bytes(&self, history_bytes: u64) -> Option<u64> {
-        let present_bytes = self.usage().live_bytes.saturating_sub(history_bytes);
+        let cold_bytes = self.shared.entries.values.files.cold_bytes();
+        let present_bytes = self.usage().live_bytes.saturating_sub(history_bytes + cold_bytes);
         let space = *self.shared.space.lock();
         if present_bytes > space.quota_bytes {
             return space.disk_short_bytes;
@@ -378,10 +381,10 @@ impl Shared {
         }
     }
 
-    /// The entries and values that are on the disk, or on their way there.
+    /// The entries and values that are stored, or on their way to the disk.
     fn held_bytes(&self) -> u64 {
         let supplied_bytes = self.requests.lock().supplied_bytes as u64;
-        self.entries.bytes_on_disk() + self.entries.unwritten_bytes() + supplied_bytes
+        self.entries.stored_bytes() + self.entries.unwritten_bytes() + supplied_bytes
     }
 
     pub fn bytes_to_bound(&self) -> u64 {
@@ -401,6 +404,7 @@ impl Shared {
         let retired_bytes = self.disk.limit_retired(spare_bytes_max);
         let retired_bytes = if retired_bytes > spare_bytes_max { retired_bytes } else { 0 };
         ceiling.coming_bytes = ceiling.coming_bytes.max(coming_bytes);
+        ceiling.cold_bytes = files.cold_bytes();
         let coming_bytes = coming_bytes + files.withheld_bytes();
         ceiling.is_passed(held_bytes, retired_bytes, coming_bytes, totals, &self.options)
             || files.must_wait_for_compaction()
@@ -428,10 +432,10 @@ impl Shared {
         self.ceiling.lock().neighbours_bytes = neighbours_bytes;
     }
 
-    /// About how many bytes of values it has yet to fetch.
+    /// About how much room the values need that it has yet to fetch.
     fn lacking_bytes(&self) -> u64 {
         let state = self.state();
-        if state.has_all_rows() && !state.lacks_values {
+        if state.has_all_rows() && !state.lacks_values || self.entries.values.files.is_offloading() {
             return 0;
         }
         state.mark.totals.value_bytes.saturating_sub(self.entries.values.files.bytes_on_disk())

@@ -573,6 +573,10 @@ impl Transaction {
         Ok(draft)
     }
 
+    pub(crate) fn store(&self) -> &crate::reader::Shared {
+        &self.committed.shared
+    }
+
     /// Has the disk begin on the value of a row that is about to be rewritten.
     pub(crate) fn announce(&self, row: &Row) {
         row.address().inspect(|&it| self.committed.shared.entries.values.files.announce(it));

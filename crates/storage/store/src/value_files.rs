@@ -5,12 +5,14 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use dealing::{Entry, Value, ValueRef};
 use parking_lot::Mutex;
 use paxos::{Address, Slot};
 use segments::Disk;
+use values::cold::{self, FolderId};
 use values::{Appender, Compactor, Page, Values};
 
 use crate::gc::Live;
@@ -31,6 +33,8 @@ pub(crate) struct ValueFiles {
     mark: Mutex<Option<Mark>>,
     /// Values that were looked for in vain.
     not_found: Mutex<Vec<Address>>,
+    /// The bucket has lost objects, and no release has looked for their values yet.
+    pub has_lost_objects: AtomicBool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -58,7 +62,7 @@ impl Mark {
 
 impl ValueFiles {
     pub fn open(disk: Arc<dyn Disk>, options: &Options) -> Result<Self> {
-        let files = Values::open(disk.clone(), options.value_files())?;
+        let files = Values::open(disk.clone(), options.value_files())?.omitting_away();
         let mut marks =
             Vec::from_iter(disk.list()?.iter().filter_map(|(name, _)| Mark::parse(name)));
         // There are several only if one folder was copied over another.
@@ -70,7 +74,8 @@ impl ValueFiles {
             keyring: options.keyring.clone(),
             disk: disk.clone(),
         };
-        Ok(Self { files, disk, format, mark, not_found: Mutex::default() })
+        let (not_found, has_lost_objects) = Default::default();
+        Ok(Self { files, disk, format, mark, not_found, has_lost_objects })
     }
 
     pub fn compactor(&self) -> Compactor {
@@ -112,7 +117,8 @@ impl ValueFiles {
     /// one begins at `start`.
     pub fn keep_only_committed(&self, start: Slot) -> Result<()> {
         // They are of no use if the keyring has been lost, and their keys with it.
-        let first = self.files.read(Address::default()..Address::END, |_| true, 1)?.values;
+        let from = Address::first_of(self.files.first_local_slot().unwrap_or_default());
+        let first = self.files.read(from..Address::END, |_| true, 1)?.values;
         let is_readable = first.into_iter().all(|(_, it)| self.format.decode(it).is_some());
         let end = if is_readable { self.mark().end } else { Slot(0) };
         self.files.truncate(end)?;
@@ -147,16 +153,18 @@ impl ValueFiles {
         Ok(entry.values.len() == created.len())
     }
 
-    /// Those of the ascending `addresses` that are here. Opening one shows whether it is the right one.
-    pub fn get_all(&self, mut addresses: Vec<Address>) -> Result<Vec<Value>> {
+    /// Those of the ascending `addresses` that are on the disk, and the addresses that lie in the
+    /// bucket. Opening a value shows whether it is the right one.
+    pub fn get_local(&self, mut addresses: Vec<Address>) -> Result<(Vec<Value>, Vec<Address>)> {
         addresses.dedup();
-        self.decode(self.files.get_all(&addresses)?)
+        let (found, cold) = self.files.get_local(&addresses)?;
+        Ok((self.decode(found)?, cold))
     }
 
-    /// Those of the ascending `wanted` that are here under their keys.
+    /// Those of the ascending `wanted` that are here under their keys. It may wait for the bucket.
     pub fn find(&self, wanted: &[ValueRef]) -> Result<Vec<Value>> {
         let addresses = wanted.iter().map(|it| it.address).filter(|it| it.slot < Slot::LIMIT);
-        let mut found = self.get_all(addresses.collect())?;
+        let mut found = self.decode(self.files.get_all(&Vec::from_iter(addresses))?)?;
         found.retain(|value| is_among(value, wanted));
         Ok(found)
     }
@@ -276,7 +284,8 @@ impl ValueFiles {
 
 /// Whether a file of this name stays when the store starts over.
 pub(crate) fn is_own(name: &str) -> bool {
-    values::is_value_file(name) || Mark::parse(name).is_some()
+    let is_cold = cold::is_stub(name) || FolderId::of_binding(name).is_some();
+    values::is_value_file(name) || is_cold || Mark::parse(name).is_some()
 }
 
 /// `references` are ascending.

@@ -10,7 +10,7 @@ use parking_lot::{Mutex, RwLock};
 use paxos::{Address, Slot};
 use segments::{Disk, Result};
 
-use crate::cold::{Object, Stub};
+use crate::cold::{FolderId, Object, Stub, Tier};
 use crate::file::{Folder, Located, ValueFile, or_no_copies};
 use crate::name::{End, Name, check_name};
 
@@ -26,7 +26,14 @@ pub struct Options {
 }
 
 #[derive(Clone)]
-pub struct Values(pub(crate) Arc<Shared>);
+pub struct Values(pub(crate) Arc<Shared>, pub(crate) IfAway);
+
+/// What a read does with a value that lies only in a bucket that is away.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum IfAway {
+    Fail,
+    Omit,
+}
 
 pub(crate) struct Shared {
     pub folder: Folder,
@@ -106,6 +113,18 @@ impl Values {
         }
         unfinished.iter().for_each(|(file, _)| values.0.update(file));
         Ok(values)
+    }
+
+    /// For an owner whose answers deny nothing: its reads leave out what lies in a bucket that is
+    /// away, and do not fail. [`Values::absent`] still tells such values from lost ones.
+    pub fn omitting_away(self) -> Self {
+        Self(self.0, IfAway::Omit)
+    }
+
+    /// Where the first file on the disk itself begins.
+    pub fn first_local_slot(&self) -> Option<Slot> {
+        let files = self.0.closed();
+        files.iter().find(|it| it.state.read().object.is_none()).map(|it| it.first)
     }
 
     /// No value lies in this slot or a later one.
@@ -194,7 +213,9 @@ impl Values {
     fn list(disk: Arc<dyn Disk>, options: Options) -> Result<(Self, Unfinished, Vec<String>)> {
         let names = disk.list()?;
         names.iter().try_for_each(|(name, _)| check_name(name))?;
-        let tier = Arc::default();
+        let tier = Arc::<Tier>::default();
+        tier.requests.lock().has_bucket = (names.iter())
+            .any(|(name, _)| FolderId::of_binding(name).is_some() || Stub::parse(name).is_some());
         let stubs = names.iter().filter_map(|(text, bytes)| {
             let (name, stub) = Stub::parse(text)?;
             Some((text, name, stub.length, Some(Object::new(name, stub, *bytes, &tier))))
@@ -211,7 +232,7 @@ impl Values {
             }
         }
         names.sort_by_key(|(name, ..)| (name.first, name.serial));
-        let values = Self(Arc::new(Shared {
+        let shared = Arc::new(Shared {
             folder: Folder {
                 disk,
                 handles: Mutex::new(LruCache::unbounded()),
@@ -230,7 +251,8 @@ impl Values {
             withheld_bytes: 0.into(),
             partial_bytes: 0.into(),
             committed_bytes: 0.into(),
-        }));
+        });
+        let values = Self(shared, IfAway::Fail);
         let files = names.into_iter().map(|(name, bytes, object)| {
             let file = ValueFile::new(name, options.owner, bytes);
             file.state.write().object = object;

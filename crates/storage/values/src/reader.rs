@@ -6,10 +6,12 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use paxos::Address;
+use resources::threads;
 use segments::{File, Result, Unreadable};
 
 use crate::Values;
-use crate::cold;
+use crate::catalog::IfAway;
+use crate::cold::{self, waits};
 use crate::file::{Located, ValueFile, or_no_copies};
 
 /// Reading this much more takes about as long as asking a solid-state disk again.
@@ -20,6 +22,9 @@ const BULK_SKIPPED_BYTES_MAX: u64 = 512 << 10;
 
 /// The same for a bucket.
 const COLD_SKIPPED_BYTES_MAX: u64 = 1 << 20;
+
+/// One reader has so many requests at a bucket. Each takes tens of milliseconds, however small it is.
+const COLD_READS_AT_ONCE: usize = 8;
 
 /// One reader asks the disk for about this much at once, so that others' reads get in between.
 const VALUES_AT_ONCE: usize = 64;
@@ -50,12 +55,40 @@ impl Values {
     /// Those of the ascending `addresses` that are here. They may lie anywhere: neighbours take one
     /// read, and the reads go side by side.
     pub fn get_all(&self, addresses: &[Address]) -> Result<Vec<(Address, Bytes)>> {
+        self.get_all_but(addresses, |_| false)
+    }
+
+    /// The same, but it never waits for a bucket. Also returns the addresses that have a copy there.
+    pub fn get_local(
+        &self,
+        addresses: &[Address],
+    ) -> Result<(Vec<(Address, Bytes)>, Vec<Address>)> {
+        let mut cold = Vec::new();
+        let values = self.get_all_but(addresses, |copy| {
+            cold.extend(copy.source.is_cold.then_some(copy.cell.address));
+            copy.source.is_cold
+        })?;
+        Ok((values, cold))
+    }
+
+    /// Whether the value lies in the bucket, and not on the disk. It reads no frame.
+    pub fn is_cold(&self, address: Address) -> Result<bool> {
+        let copies = self.locate(address..address.next())?;
+        Ok(!copies.is_empty() && copies.iter().all(|it| it.source.is_cold))
+    }
+
+    fn get_all_but(
+        &self,
+        addresses: &[Address],
+        mut is_skipped: impl FnMut(&Located) -> bool,
+    ) -> Result<Vec<(Address, Bytes)>> {
         let mut values = Vec::with_capacity(addresses.len());
         for addresses in addresses.chunks(VALUES_AT_ONCE) {
             let mut copies = Vec::with_capacity(addresses.len());
             for near in addresses.chunk_by(|a, b| b.slot <= a.slot + 1) {
                 let located = self.locate(near[0]..near[near.len() - 1].next())?.into_iter();
-                copies.extend(located.filter(|it| near.binary_search(&it.cell.address).is_ok()));
+                let asked = located.filter(|it| near.binary_search(&it.cell.address).is_ok());
+                copies.extend(asked.filter(|it| !is_skipped(it)));
             }
             let mut rest = &copies[..];
             while !rest.is_empty() {
@@ -245,7 +278,8 @@ impl Values {
         let read: Read = |file, at, length| file.read_at(at, length);
         let (values, away) = self.read_copies_by(read, copies, skipped_bytes_max);
         let is_found = |it: &Address| values.binary_search_by_key(it, |(found, _)| *found).is_ok();
-        if away.iter().all(is_found) { Ok(values) } else { Err(cold::away().into()) }
+        let may_answer = self.1 == IfAway::Omit || away.iter().all(is_found);
+        if may_answer { Ok(values) } else { Err(cold::away().into()) }
     }
 
     /// The first intact copy of each address. The others that are not intact are marked. Also returns
@@ -258,13 +292,17 @@ impl Values {
     ) -> (Vec<(Address, Bytes)>, Vec<Address>) {
         let mut values = Vec::<(Address, Bytes)>::with_capacity(copies.len());
         let mut away = Vec::new();
+        let mut from_bucket = read_cold_runs(read, copies, skipped_bytes_max).into_iter();
         for run in runs(copies, skipped_bytes_max) {
             let (place, source) = (place_of(run), &run[0].source);
             let read = |place: Range<u64>| {
                 read(&*source.handle, place.start, (place.end - place.start) as usize)
                     .map(Bytes::from)
             };
-            let together = read(place.clone());
+            let together = match source.is_cold {
+                true => from_bucket.next().expect("each was read").map(Bytes::from),
+                false => read(place.clone()),
+            };
             for copy @ Located { cell, .. } in run {
                 let payload_at = |at: u64, bytes: &Bytes| {
                     let payload = cell.payload(bytes.get(at as usize..)?, source.file.id)?;
@@ -312,6 +350,36 @@ impl Values {
             damaged.push(copy.cell.address);
         }
     }
+}
+
+/// Reads those of the runs that lie in the bucket, side by side.
+fn read_cold_runs(
+    read: Read,
+    copies: &[Located],
+    skipped_bytes_max: u64,
+) -> Vec<Result<Vec<u8>, Unreadable>> {
+    if !copies.iter().any(|it| it.source.is_cold) {
+        return Vec::new();
+    }
+    let cold = Vec::from_iter(runs(copies, skipped_bytes_max).filter(|it| it[0].source.is_cold));
+    let read_run = |run: &&[Located]| {
+        let place = place_of(run);
+        read(&*run[0].source.handle, place.start, (place.end - place.start) as usize)
+    };
+    let read_part = |part: &[&[Located]]| Vec::from_iter(part.iter().map(read_run));
+    let mut parts = cold.chunks(cold.len().div_ceil(COLD_READS_AT_ONCE));
+    let own = parts.next().expect("there is a run");
+    waits::count(|| {
+        std::thread::scope(|scope| {
+            let start = |part| threads::try_spawn(scope, move || read_part(part));
+            let (helpers, mut results) = (Vec::from_iter(parts.map(start)), read_part(own));
+            results.extend(helpers.into_iter().flat_map(|started| match started {
+                Ok(thread) => thread.join().expect("it does not panic"),
+                Err(refused) => refused(),
+            }));
+            results
+        })
+    })
 }
 
 /// How many of `copies` it takes to reach `bytes_max`.

@@ -4,7 +4,7 @@ use itertools::Itertools;
 
 use super::Violation;
 use crate::layout::Layout;
-use crate::{Node, Place, Role, Spelling, Zone, is_upgraded};
+use crate::{Node, Place, Spelling, Zone, is_upgraded};
 
 /// A shard needs room for a few files.
 const HOT_BYTES_MIN: u64 = 1 << 20;
@@ -61,10 +61,6 @@ fn problem(node: &Node, zone: &Zone, layout: &Layout) -> Option<(&'static str, S
         (None, Some(_)) => {
             ("cold_storage_company", "has no `cold_storage`; remove `cold_storage_company`".into())
         }
-        (Some(_), _) if node.role == Role::Keeper => (
-            "cold_storage",
-            "is a keeper, and only acceptors can have `cold_storage` so far; remove it".into(),
-        ),
         (Some(Place::S3 { .. }), None) => (
             "cold_storage",
             format!(

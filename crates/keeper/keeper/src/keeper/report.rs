@@ -57,6 +57,7 @@ impl Keeper {
             log_bytes: usage.log_bytes,
             live_bytes: usage.live_bytes,
             disk_bytes: self.log.reader().bytes_on_disk(),
+            cold_storage: self.log.reader().cold_status(),
             low_on_space: self.is_low_on_space(),
             clear_bytes: self.log.reader().usage().clear_bytes,
             awaits_room: !self.log.has_space_for(MESSAGE_BYTES),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use paxos::Slot;
-use store::Progress;
+use store::{BucketWaits, Progress};
 
 use crate::job::{Done, Job, Lane};
 
@@ -16,6 +16,7 @@ struct Running {
     lane: Lane,
     begun_at: Duration,
     progress: Option<Progress>,
+    waits: Option<BucketWaits>,
     /// How far it had come when it last moved.
     steps: Option<u64>,
     moved_at: Duration,
@@ -24,26 +25,30 @@ struct Running {
 impl Jobs {
     pub fn begin(&mut self, job: &mut Job, now: Duration) {
         job.begun_at = now;
-        let (lane, progress) = (job.lane, job.progress.clone());
-        self.running.push(Running { lane, begun_at: now, progress, steps: None, moved_at: now });
+        let (lane, progress, waits) = (job.lane, job.progress.clone(), job.waits.clone());
+        self.running.push(Running { lane, begun_at: now, progress, waits, steps: None, moved_at: now });
     }
 
     pub fn end(&mut self, done: &Done) {
         // Jobs that began together are alike, unless they report progress.
         let is_it = |it: &Running| {
             (it.lane, it.begun_at, &it.progress) == (done.lane, done.begun_at, &done.progress)
+                && it.waits == done.waits
         };
         if let Some(at) = self.running.iter().position(is_it) {
             self.running.remove(at);
         }
     }
 
-    /// How long some job has gone without progress. The flusher's is that of `synced`.
+    /// How long some job has gone without progress. The flusher's is that of `synced`. A wait for
+    /// a bucket ends by itself, and says nothing of the disk.
     pub fn stalled_for(&mut self, synced: Slot, now: Duration) -> Duration {
         let still_for = |job: &mut Running| {
             let reported = job.progress.as_ref().map_or(0, Progress::steps);
             let steps = if job.lane == Lane::Flusher { synced.0 } else { reported };
-            if job.steps.replace(steps).is_some_and(|before| before != steps) {
+            let waited = job.waits.as_ref().map_or(Some(0), BucketWaits::ended);
+            let steps = steps + waited.unwrap_or(0);
+            if job.steps.replace(steps).is_some_and(|before| before != steps) || waited.is_none() {
                 job.moved_at = now;
             }
             now - job.moved_at

@@ -26,6 +26,8 @@ pub(crate) struct Ceiling {
     pub may_keep_garbage: bool,
     /// What the machine's other shards take of the quota.
     pub neighbours_bytes: u64,
+    /// What lies in the bucket takes nothing of the quota.
+    pub cold_bytes: u64,
     /// The headers below this have left the disk.
     pub trimmed: Slot,
     /// The most that writers have had under way, since the collector last asked.
@@ -39,6 +41,7 @@ impl Ceiling {
             collected_bytes: None,
             may_keep_garbage: true,
             neighbours_bytes: 0,
+            cold_bytes: 0,
             trimmed: Slot(0),
             coming_bytes: 0,
         }
@@ -65,6 +68,7 @@ impl Ceiling {
                 || self.trimmed < totals.trim
         });
         let quota = options.account.raised_quota(options.quota_bytes).unwrap_or(u64::MAX);
+        let quota = quota.saturating_add(self.cold_bytes);
         let is_behind =
             is_behind || self.may_keep_garbage && held_bytes + self.neighbours_bytes > quota;
         let share = critical_bytes(quota, options).saturating_sub(self.neighbours_bytes);

@@ -7,6 +7,7 @@
 
 use paxos::{Address, Slot};
 use values::Compactor;
+use values::cold::Sweep;
 
 use super::Live;
 use crate::Result;
@@ -24,6 +25,8 @@ struct Run {
     goal: Slot,
     /// The files are clean below this slot. None until those that were open have been closed.
     next: Option<Slot>,
+    /// Once all are clean, the objects of those that were rewritten must leave the bucket.
+    sweep: Option<Sweep>,
 }
 
 impl Purge {
@@ -44,10 +47,10 @@ impl Purge {
             let (goal, mut requests) = (state.mark.chain.end(), shared.requests.lock());
             requests.release_to = requests.release_to.max(goal);
             shared.entries.values.files.allow_recycling(false);
-            self.running = Some(Run { goal, next: None });
+            self.running = Some(Run { goal, next: None, sweep: None });
             return false;
         }
-        let Some(Run { goal, next: next @ None }) = &mut self.running else { return false };
+        let Some(Run { goal, next: next @ None, .. }) = &mut self.running else { return false };
         // Until then a value that died below the goal may yet be written.
         let is_released = shared.oldest_pin().live.as_ref().is_some_and(|it| *goal <= it.as_of);
         // A spare has dead values, and would take them into the unused end of the next open file.
@@ -59,16 +62,20 @@ impl Purge {
     /// Whether [`Purge::step`] would get any further.
     pub fn has_work(&self, live: &Live, compactor: &Compactor) -> bool {
         self.running.as_ref().is_some_and(|run| run.next.is_some() && run.goal <= live.as_of)
+            && self.running.iter().flat_map(|run| &run.sweep).all(Sweep::is_done)
             && compactor.can_purge()
     }
 
     /// Takes on the next file. No snapshot needs more than `live`.
     pub fn step(&mut self, live: &Live, compactor: &mut Compactor, shared: &Shared) -> Result<()> {
-        let Some(Run { goal, next: Some(next) }) = &mut self.running else { return Ok(()) };
+        let Some(Run { goal, next: Some(next), sweep }) = &mut self.running else { return Ok(()) };
         let (live, only_old_files) =
             (live.iter_from(Address::first_of(*next)), !shared.options.sealer.includes_key());
         if let Some(later) = compactor.purge(*next..*goal, live, only_old_files)? {
-            *next = later;
+            (*next, *sweep) = (later, None);
+            return Ok(());
+        }
+        if !sweep.get_or_insert_with(|| shared.entries.values.files.request_sweep()).is_done() {
             return Ok(());
         }
         let [old, new] = [self.done_below, *goal].map(|it| format!("{:016}{EXTENSION}", it.0));

@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 use super::job::Chunk;
 use super::live_rows::RewrittenSlots;
 use super::pacer::{Pacer, Run};
+use crate::cold_rows::ColdRows;
 use crate::draft::Draft;
 use crate::totals::Totals;
 use crate::{Options, Result, Transaction};
@@ -26,6 +27,7 @@ pub(crate) struct Rewriter {
     options: Options,
     /// The rest of a chunk whose values are being dealt afresh.
     unfinished: Option<Chunk>,
+    cold: ColdRows,
     redeal_credit_bytes: i64,
     last_run: Option<SystemTime>,
     /// How long a disk has been low.
@@ -40,6 +42,7 @@ impl Rewriter {
             rewritten: RewrittenSlots::default(),
             options,
             unfinished: None,
+            cold: ColdRows::default(),
             redeal_credit_bytes: 0,
             last_run: None,
             tight_for: Duration::ZERO,
@@ -112,6 +115,11 @@ impl Rewriter {
         {
             let is_redealt = is_wanted(&old) && self.redeal_credit_bytes > 0;
             if is_redealt {
+                let next = chunk.rows.iter().filter(|it| is_wanted(it)).map(|it| &it.row);
+                if self.cold.awaits(&old.row, next, tx.store())? && may_pause {
+                    chunk.rows.push_front(old);
+                    break;
+                }
                 self.redeal_credit_bytes -= old.row.body_len() as i64;
                 if announced == 0 {
                     let next = chunk.rows.iter().filter(|it| is_wanted(it)).take(READ_AHEAD_ROWS);
@@ -136,6 +144,9 @@ impl Rewriter {
         self.pacer
             .count_rewritten((after.log_bytes + trimmed).saturating_sub(before.log_bytes), after);
         self.unfinished = Some(chunk).filter(|chunk| !chunk.rows.is_empty());
+        if self.unfinished.is_none() {
+            self.cold = ColdRows::default();
+        }
         Ok(())
     }
 }

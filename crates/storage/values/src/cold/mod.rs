@@ -23,7 +23,9 @@
 
 mod mover;
 mod object;
+mod requests;
 mod tier;
+pub(crate) mod waits;
 
 use std::fmt;
 use std::io::{self, ErrorKind};
@@ -35,8 +37,13 @@ use segments::{Error, Unreadable};
 pub use mover::{Fault, Mover};
 pub use object::{EXTENSION, is_stub};
 pub(crate) use object::{Object, Stub};
+pub use requests::{Status, Sweep};
 pub use tier::PROBE;
+pub use waits::Waits;
 pub(crate) use tier::Tier;
+
+/// Of the file that says where a folder's objects lie. The rest of its name is the [`FolderId`].
+pub const BINDING_EXTENSION: &str = ".bucket";
 
 /// The part of an object store that belongs to one node's shard. It is trusted no more than a disk.
 /// Every call ends in time, if need be with [`ErrorKind::TimedOut`].
@@ -63,6 +70,11 @@ pub struct FolderId {
 }
 
 impl FolderId {
+    /// None unless `name` is a binding's.
+    pub fn of_binding(name: &str) -> Option<Self> {
+        Self::parse(name.strip_suffix(BINDING_EXTENSION)?)
+    }
+
     pub fn parse(text: &str) -> Option<Self> {
         let (generation, random) = text.split_once('-')?;
         let (generation, random) =

@@ -1,7 +1,7 @@
 //! The [`Mover`] takes files to the bucket and back, and deletes the objects that no stub names.
 //! It holds no lock while it waits for the bucket, and a crash may interrupt any of its steps.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
@@ -13,7 +13,7 @@ use segments::{Error, Unreadable};
 
 use super::object::EXTENSION;
 use super::tier::{PROBE, PROBE_BYTES, Remote};
-use super::{Bucket, FolderId, Object, Stub};
+use super::{Bucket, FolderId, Object, Stub, Sweep};
 use crate::Values;
 use crate::file::{Located, ValueFile, name_on_disk, or_no_copies};
 use crate::format::{self, Trailer};
@@ -39,6 +39,8 @@ pub struct Mover {
     stored: BTreeMap<String, (Weak<Object>, u64)>,
     /// One after a fault, so that a thin link still gets a file through in time.
     uploads: usize,
+    /// Those that a check has covered, and the objects that must go before they are done.
+    sweeps: (Vec<Sweep>, Vec<String>),
 }
 
 /// Nothing is lost by either, and the step may be tried again.
@@ -72,10 +74,11 @@ impl Values {
         let remote = Remote { bucket, folder };
         self.0.folder.tier.attach(remote.clone());
         self.0.folder.tier.set_reachable(false);
+        self.0.folder.tier.requests.lock().has_bucket = true;
         let entry =
             |(_, it): (_, Arc<Object>)| (it.name.clone(), (Arc::downgrade(&it), it.stub.length));
         let stored = self.cold_files().map(entry).collect();
-        Mover { values: self.clone(), remote, stored, uploads: 1 }
+        Mover { values: self.clone(), remote, stored, uploads: 1, sweeps: Default::default() }
     }
 
     pub fn has_cold_files(&self) -> bool {
@@ -107,6 +110,11 @@ impl Mover {
         Ok(has_probe && !tier.is_away())
     }
 
+    /// Whether a [`Sweep`] waits for a check that deletes what no stub names.
+    pub fn is_check_requested(&self) -> bool {
+        self.values.0.folder.tier.requests.lock().sweeps.len() > self.sweeps.0.len()
+    }
+
     /// Holds the stubs against a listing of the bucket. Values whose object is missing count as
     /// absent from now on, and `lost` is told their slots.
     ///
@@ -118,6 +126,7 @@ impl Mover {
         mut lost: impl FnMut(Range<Slot>),
     ) -> Result<(), Fault> {
         let (Remote { bucket, folder: own }, folder) = (&self.remote, &self.values.0.folder);
+        let requested = folder.tier.requests.lock().sweeps.clone();
         let listed = self.remote.probe().and_then(|_| bucket.list(""));
         folder.tier.set_reachable(listed.is_ok());
         let listed = BTreeMap::from_iter(listed.map_err(Fault::Bucket)?);
@@ -145,7 +154,14 @@ impl Mover {
                 None => false,
             }
         };
-        listed.keys().filter(is_stray).try_for_each(|key| bucket.delete(key)).map_err(Fault::Bucket)
+        let mut strays = listed.keys().filter(is_stray);
+        strays.try_for_each(|key| bucket.delete(key)).map_err(Fault::Bucket)?;
+        if sweeps_up_to.is_some() && !requested.is_empty() {
+            let named = BTreeSet::from_iter(self.values.cold_files().map(|it| it.1.name.clone()));
+            let unnamed = self.stored.keys().filter(|it| !named.contains(*it));
+            self.sweeps = (requested, unnamed.cloned().collect());
+        }
+        Ok(())
     }
 
     /// Deletes the objects whose stubs are gone, and which nobody is reading.
@@ -160,6 +176,11 @@ impl Mover {
         for name in unused {
             self.remote.bucket.delete(&self.remote.key(&name)).map_err(Fault::Bucket)?;
             self.stored.remove(&name);
+        }
+        let (sweeps, unnamed) = &mut self.sweeps;
+        if !sweeps.is_empty() && !unnamed.iter().any(|it| self.stored.contains_key(it)) {
+            sweeps.drain(..).for_each(|it| it.finish());
+            self.values.0.folder.tier.requests.lock().sweeps.retain(|it| !it.is_done());
         }
         Ok(())
     }
@@ -294,7 +315,8 @@ impl Mover {
         object: Option<(Arc<Object>, Trailer)>,
     ) -> Result<(), Error> {
         let (shared, disk) = (&*self.values.0, &*self.values.0.folder.disk);
-        let Some(name) = file.state.read().name else { return Ok(()) };
+        let is_stopped = shared.folder.tier.is_stopped.lock();
+        let Some(name) = file.state.read().name.filter(|_| !*is_stopped) else { return Ok(()) };
         let partial = Name { end: End::Partial, ..name }.to_string();
         let give_up = |error| Error::from(disk.remove(&partial).err().unwrap_or(error));
         let handle = disk.open_to_write(&partial)?;

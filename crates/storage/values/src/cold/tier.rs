@@ -10,7 +10,8 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use segments::Unreadable;
 
-use super::{Bucket, FolderId, away};
+use super::requests::Requests;
+use super::{Bucket, FolderId, away, waits};
 
 /// The name of the object that is read to see whether a bucket works.
 pub const PROBE: &str = "probe";
@@ -29,6 +30,9 @@ pub(crate) struct Tier {
     is_reachable: AtomicBool,
     /// What was read ahead for a compaction, the latest last.
     windows: Mutex<VecDeque<Window>>,
+    pub requests: Mutex<Requests>,
+    /// Held while the mover changes a file.
+    pub is_stopped: Mutex<bool>,
 }
 
 #[derive(Clone)]
@@ -96,7 +100,7 @@ impl Tier {
                 Unreadable(error)
             })
         };
-        read().or_else(|_| read())
+        waits::count(|| read().or_else(|_| read()))
     }
 
     /// For a reader that goes through an object of `length` in order.

@@ -131,9 +131,10 @@ impl NodeReport {
         });
         let offences = places.iter().flat_map(|(survey, seen)| survey.offences(seen.node));
         let mut offences = Vec::from_iter(BTreeSet::from_iter(offences));
-        let cold = Vec::from_iter(
-            places.iter().filter_map(|(_, it)| it.acceptor.as_ref()?.cold_storage.as_ref()),
-        );
+        let cold = Vec::from_iter(places.iter().filter_map(|(_, seen)| {
+            let of_keeper = seen.keeper.as_ref().map(|status| &status.cold_storage);
+            of_keeper.or(seen.acceptor.as_ref().map(|status| &status.cold_storage))?.as_ref()
+        }));
         let mut warnings = match &answer.said {
             Ok(said) if said["unconfirmed"] == true => vec![admin::Error::Unconfirmed.to_string()],
             Ok(_) => {

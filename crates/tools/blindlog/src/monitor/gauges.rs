@@ -148,20 +148,22 @@ impl Gauges {
                 ("disk_bytes", status.disk_bytes),
                 ("low_on_space", status.low_on_space.into()),
                 ("damaged_slots", status.damaged_slots),
-                (
-                    "cold_storage_failing",
-                    status.cold_storage.iter().any(|it| it.fault.is_some()).into(),
-                ),
             ];
-            let cold = status.cold_storage.iter().flat_map(|it| {
-                [
-                    ("cold_bytes", it.cold_bytes),
-                    ("hot_bytes", it.hot_bytes),
-                    ("hot_bytes_max", it.hot_bytes_max),
-                ]
-            });
-            self.set(&[("shard", &shard.to_string())], values.into_iter().chain(cold));
+            self.set(&[("shard", &shard.to_string())], values);
+            self.add_cold_storage(*shard, status.cold_storage.as_ref());
         }
+    }
+
+    fn add_cold_storage(&mut self, shard: ShardId, status: Option<&buckets::Status>) {
+        let failing = ("cold_storage_failing", status.is_some_and(|it| it.fault.is_some()).into());
+        let sizes = status.into_iter().flat_map(|it| {
+            [
+                ("cold_bytes", it.cold_bytes),
+                ("hot_bytes", it.hot_bytes),
+                ("hot_bytes_max", it.hot_bytes_max),
+            ]
+        });
+        self.set(&[("shard", &shard.to_string())], sizes.chain([failing]));
     }
 
     pub fn add_keeper(&mut self, shards: &BTreeMap<ShardId, keeper::Status>) {
@@ -189,6 +191,7 @@ impl Gauges {
                 ("low_on_space", status.low_on_space.into()),
             ];
             self.set(&[shard], values);
+            self.add_cold_storage(id, status.cold_storage.as_ref());
             self.set(&[shard], status.lag.seconds_left.map(|it| ("catch_up_seconds", it)));
 
             for (name, trouble) in

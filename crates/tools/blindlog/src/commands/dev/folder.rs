@@ -5,7 +5,7 @@ use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use config::{Cluster, DevCluster, Place, Role};
+use config::{Cluster, DevCluster, Place};
 use net::pki;
 use paxos::{ClusterId, Sharing};
 use toml_edit::DocumentMut;
@@ -92,8 +92,7 @@ fn add_cold_storage(file: &mut ClusterFile, place: &Place) -> Result<()> {
         }
     };
     let tables = file.document["node"].as_array_of_tables_mut().expect("dev wrote them");
-    let nodes = cluster.nodes().iter().zip(tables.iter_mut());
-    for (node, table) in nodes.filter(|(node, _)| node.role == Role::Acceptor) {
+    for (node, table) in cluster.nodes().iter().zip(tables.iter_mut()) {
         let zone = cluster.zones().iter().find(|it| it.name == node.zone).expect("it is declared");
         file::set(table, "cold_storage", place.join(&node.name).to_string());
         file::set(table, "cold_storage_company", zone.provider());

@@ -64,7 +64,7 @@ pub struct Args {
     wan: Option<WanProfile>,
     // Gains nothing on one machine but a rehearsal. Turn it on to try a bucket, with a small
     // `hot_bytes` in cluster.toml. See journal/cold-storage.md.
-    /// Give each acceptor of a new cluster PLACE/NAME as cold storage: a folder, or s3://BUCKET/PREFIX
+    /// Give each node of a new cluster PLACE/NAME as cold storage: a folder, or s3://BUCKET/PREFIX
     #[arg(long, value_name = "PLACE")]
     cold_storage: Option<config::Place>,
 }

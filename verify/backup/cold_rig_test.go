@@ -19,7 +19,8 @@ import (
 	"blindlog/verify/cluster"
 )
 
-const hotBytes = 1 << 20
+// By role: how many acceptors' shares of the values a node holds, and so its `hot_bytes` in MiB.
+var shares = map[any]int64{"acceptor": 1, "keeper": 3}
 
 type coldSite struct {
 	site
@@ -54,7 +55,7 @@ func (s *coldSite) setColdStorage(place string) {
 		delete(node, "cold_storage_company")
 		if place != "" {
 			node["cold_storage"] = fmt.Sprint(place, "/", node["name"])
-			node["cold_storage_company"], node["hot_bytes"] = companies[node["zone"]], "1MiB"
+			node["cold_storage_company"], node["hot_bytes"] = companies[node["zone"]], fmt.Sprint(shares[node["role"]], "MiB")
 		}
 	}
 	config["pretend_buckets"] = true
@@ -67,6 +68,10 @@ type nodeReport struct {
 	Name, Role, State  string
 	ColdBytes          *int64 `json:"cold_bytes"`
 	Offences, Warnings []string
+}
+
+func isInService(it nodeReport) bool {
+	return slices.Contains([]string{"voting", "leader", "standby"}, it.State)
 }
 
 // awaitNodes waits until `status` shows each of these as wanted. No other may be taken for a liar meanwhile.
@@ -99,7 +104,8 @@ func (s *coldSite) awaitNodes(nodes cluster.Nodes, what string, wanted func(*clu
 func (s *coldSite) awaitCold() {
 	s.t.Helper()
 	s.awaitNodes(s.Nodes, "moved its values", func(n *cluster.Node, it nodeReport) bool {
-		isWell := slices.Contains([]string{"voting", "leader", "standby"}, it.State) && len(it.Warnings) == 0
+		isWell := isInService(it) && len(it.Warnings) == 0
+		hotBytes := shares[n.Role] << 20
 		return isWell && it.ColdBytes != nil && *it.ColdBytes > 2*hotBytes && localBytes(n) <= hotBytes
 	})
 }

@@ -179,8 +179,7 @@ func TestColdStorageLevelsOffThroughCrashesErasureAndARedeal(t *testing.T) {
 	}
 	awaitLevel := func() {
 		s.awaitNodes(s.Nodes, "levelled off", func(_ *cluster.Node, it nodeReport) bool {
-			shares := map[string]int64{"acceptor": 1, "keeper": 3}[it.Role]
-			return it.ColdBytes != nil && *it.ColdBytes < 3*shares*shareBytes
+			return it.ColdBytes != nil && *it.ColdBytes < 3*shares[it.Role]*shareBytes
 		})
 		s.awaitCold()
 		s.awaitOneObjectForEachStub(place)
@@ -211,9 +210,9 @@ func TestColdStorageHoldsMoreThanTheQuotaAlsoInARefill(t *testing.T) {
 	t.Parallel()
 	place, s := t.TempDir(), startColdSite(t, cluster.Options{})
 	s.setColdStorage(place)
-	// The disks are far smaller than `hot_bytes`, and than the 27 MB of each share.
+	// The disks are far smaller than `hot_bytes`, and than the 27 MB of each share or the 80 MB of values.
 	text, err := os.ReadFile(s.Config())
-	edited := strings.ReplaceAll(string(text), "hot_bytes = '1MiB'", "quota_bytes = '12MiB'")
+	edited := strings.NewReplacer("hot_bytes = '1MiB'", "quota_bytes = '12MiB'", "hot_bytes = '3MiB'", "quota_bytes = '36MiB'").Replace(string(text))
 	must(t, errors.Join(err, os.WriteFile(s.Config(), []byte(edited), 0o644)))
 	s.run("apply", "--yes").succeeds("")
 	refill := func(nodes cluster.Nodes) {
@@ -222,12 +221,19 @@ func TestColdStorageHoldsMoreThanTheQuotaAlsoInARefill(t *testing.T) {
 		}
 		must(t, errors.Join(nodes.Wipe(), nodes.Start()))
 	}
-	refill(s.Acceptors()[:2])
+	refill(s.Acceptors()[:2].And(s.Keepers()[2]))
+	must(t, s.AwaitHealthy())
+	restart := s.Keepers()[:2]
+	restart.Kill()
+	for _, n := range restart {
+		must(t, os.WriteFile(filepath.Join(s.Dir, n.Name+".toml"), []byte(edited), 0o644))
+	}
+	must(t, restart.Start())
 	s.admit(0, 1000)
-	refill(s.Acceptors()[:1])
-	s.awaitNodes(s.Acceptors()[:2], "kept within its quota", func(n *cluster.Node, it nodeReport) bool {
-		isWell := it.State == "voting" && !strings.Contains(strings.Join(it.Warnings, ""), "space")
-		return isWell && it.ColdBytes != nil && *it.ColdBytes > 14<<20 && localBytes(n) < 12<<20
+	refill(s.Acceptors()[:1].And(s.Keepers()[0]))
+	s.awaitNodes(s.Acceptors()[:2].And(s.Keepers()...), "kept within its quota", func(n *cluster.Node, it nodeReport) bool {
+		isWell := isInService(it) && !strings.Contains(strings.Join(it.Warnings, ""), "space")
+		return isWell && it.ColdBytes != nil && *it.ColdBytes > shares[n.Role]*14<<20 && localBytes(n) < shares[n.Role]*12<<20
 	})
 }
 

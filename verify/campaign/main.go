@@ -47,6 +47,7 @@ func main() {
 	shards := flag.Int("shards", 1, "logs in each cluster; more than one adds the rounds that move them")
 	cache := flag.String("cache", "", "the keepers' cache_bytes. With 64KiB nearly every read is of the disk, and writes step aside")
 	spread := flag.Bool("spread", false, "batches of 16KiB, so that keepers send their own values even under this load")
+	hot := flag.String("hot", "", "give every node cold storage, and these hot_bytes. The least is 1MiB")
 	only := flag.String("only", "", "run only the rounds whose names match this regular expression")
 	flag.Parse()
 	wanted, err := regexp.Compile(*only)
@@ -80,6 +81,9 @@ func main() {
 		if *cache != "" {
 			options.Tuning["cache_bytes"] = *cache
 		}
+		if options.ColdStorage = *hot != ""; options.ColdStorage {
+			options.Tuning["hot_bytes"] = *hot
+		}
 		if *spread {
 			options.Tuning["batch_bytes_max"] = "16KiB"
 		}
@@ -99,7 +103,7 @@ func main() {
 			fmt.Printf("%6.0fs  %-22s %-6s %3d faults %8d requests  ",
 				time.Since(began).Seconds(), r.name(), sharing, report.Faults, report.Requests)
 			if err != nil {
-				fmt.Printf("FAILED (again: -seed %d -soak %d -steps %d -shards %d -heavy=%t -ids=%t -leases=%t -spread=%t -cache=%s -only '^%s$')\n%v\n", *seed, *soakFaults, *stepFaults, *shards, *heavy, *ids, *leases, *spread, *cache, r.name(), err)
+				fmt.Printf("FAILED (again: -seed %d -soak %d -steps %d -shards %d -heavy=%t -ids=%t -leases=%t -spread=%t -cache=%s -hot=%s -only '^%s$')\n%v\n", *seed, *soakFaults, *stepFaults, *shards, *heavy, *ids, *leases, *spread, *cache, *hot, r.name(), err)
 			} else {
 				fmt.Println("ok")
 			}

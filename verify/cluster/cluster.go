@@ -38,6 +38,8 @@ type Options struct {
 	Cores   int            // if not zero, the nodes share only this many of the test's cores
 	Direct  bool           // without shards or spares: no relays, and so no cuts
 
+	ColdStorage bool // each node has a folder for a bucket, and keeps `hot_bytes` of the tuning on its disk
+
 	Shards         int  // one if zero
 	PartitionDepth int  // needs shards
 	Spares         bool // a twin for each node, for Enlarge or Replace
@@ -241,6 +243,12 @@ func (c *Cluster) configure(options Options) error {
 		maps.Copy(merged, generated)
 		maps.Copy(merged, options.Tuning)
 		config["tuning"] = merged
+	}
+	if options.ColdStorage {
+		for i, n := range c.Nodes {
+			n.buckets = filepath.Join(c.Dir, "buckets")
+			config["node"].([]any)[i].(map[string]any)["cold_storage"] = n.Bucket()
+		}
 	}
 	if options.Shards > 1 || options.Spares {
 		return c.configurePool(options, config, string(text))

@@ -74,9 +74,21 @@ func (f File) IsSegment() bool {
 }
 
 // Files lists the node's folder, in order of path. Files that vanish meanwhile are left out.
-func (n *Node) Files() []File {
-	var files []File
-	_ = filepath.WalkDir(n.Data(), func(path string, entry fs.DirEntry, err error) error {
+func (n *Node) Files() []File { return filesBelow(n.Data()) }
+
+// Bucket is the folder that stands for the node's bucket. It needs Options.ColdStorage.
+func (n *Node) Bucket() string { return filepath.Join(n.buckets, n.Name) }
+
+// Objects lists what the node has in cold storage, if it has any.
+func (n *Node) Objects() []File {
+	if n.buckets == "" {
+		return nil
+	}
+	return filesBelow(n.Bucket())
+}
+
+func filesBelow(folder string) (files []File) {
+	_ = filepath.WalkDir(folder, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
 			if info, err := entry.Info(); err == nil {
 				files = append(files, File{path, info.Size(), info.ModTime()})
@@ -95,13 +107,19 @@ func (n *Node) DiskBytes() (total int64) {
 	return total
 }
 
-// FilesHolding names those of the nodes' files and logs in which the bytes occur, in the clear or
+// FilesHolding names those of the nodes' files, objects and logs in which the bytes occur, in the clear or
 // encrypted under a keeper's own keys.
 func (nodes Nodes) FilesHolding(needle []byte) (paths []string) {
 	for _, n := range nodes {
 		for _, file := range append(n.Files(), File{Path: n.Log()}) {
 			if bytes.Contains(ReadDecrypted(file.Path), needle) {
 				paths = append(paths, file.Path)
+			}
+		}
+		for _, object := range n.Objects() {
+			content, _ := os.ReadFile(object.Path)
+			if bytes.Contains(append(content, Decrypt(content, filepath.Join(n.Data(), "object"))...), needle) {
+				paths = append(paths, object.Path)
 			}
 		}
 	}

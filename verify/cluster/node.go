@@ -36,6 +36,7 @@ type Node struct {
 	command []string // its arguments, if not those of `serve`
 
 	dir     string
+	buckets string // with cold storage, the folder that has each node's
 	cores   []int
 	uplink  uplink
 	process *os.Process

@@ -105,6 +105,9 @@ func (nodes Nodes) tables() (tables []any) {
 		} else {
 			table["share"] = n.Share
 		}
+		if n.buckets != "" {
+			table["cold_storage"] = n.Bucket()
+		}
 		tables = append(tables, table)
 	}
 	return tables

@@ -33,6 +33,7 @@ type Options struct {
 	Shards, PartitionDepth int
 	Spares                 bool // their keepers get their part of the load from the start
 	SpareKeeper            bool
+	ColdStorage            bool
 }
 
 // Trial is what a script acts on. Its methods end the script at the first broken promise.
@@ -96,7 +97,8 @@ func Run(options Options, script func(*Trial)) (Report, error) {
 	tuning := maps.Clone(eagerCleaning)
 	maps.Copy(tuning, options.Tuning)
 	c, err := cluster.Start(cluster.Options{Sharing: options.Sharing, WAN: options.WAN, Tuning: tuning,
-		Shards: options.Shards, PartitionDepth: options.PartitionDepth, Spares: options.Spares, SpareKeeper: options.SpareKeeper})
+		Shards: options.Shards, PartitionDepth: options.PartitionDepth, Spares: options.Spares, SpareKeeper: options.SpareKeeper,
+		ColdStorage: options.ColdStorage})
 	if err != nil {
 		return Report{}, err
 	}

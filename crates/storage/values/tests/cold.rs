@@ -2,117 +2,20 @@
 //! and a disk whose power is cut at any change.
 
 use std::collections::BTreeMap;
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use parking_lot::Mutex;
 use paxos::{Address, Slot};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use segments::{Disk, Error, MemoryDisk};
-use values::cold::{self, Bucket, Fault, FolderId, Mover};
+use values::cold::{self, Bucket, Fault, FaultyBucket, FolderId, Mover};
 use values::{Appender, Compactor, Options, Values};
 
 const OPTIONS: Options = Options { file_bytes: 4000, owner: 7 };
 const EVERYTHING: Range<Address> = Address::first_of(Slot(0))..Address::END;
 const FOLDER: FolderId = FolderId { generation: 1, random: 9 };
-
-#[derive(Default)]
-struct FaultyBucket(Mutex<Contents>);
-
-#[derive(Default)]
-struct Contents {
-    objects: BTreeMap<String, Bytes>,
-    /// All later ones fail, with this.
-    requests_left: Option<(u32, ErrorKind)>,
-    /// The puts and deletes that have failed. They may yet arrive.
-    late: Vec<(String, Option<Bytes>)>,
-    /// So many puts or reads of values are garbled.
-    wrong_puts: u32,
-    wrong_gets: u32,
-    gets: u32,
-}
-
-impl Contents {
-    fn admit(&mut self) -> io::Result<()> {
-        match &mut self.requests_left {
-            Some((0, kind)) => return Err((*kind).into()),
-            Some((left, _)) => *left -= 1,
-            None => {}
-        }
-        Ok(())
-    }
-
-    fn change(&mut self, key: &str, bytes: Option<Bytes>) -> io::Result<()> {
-        self.admit().inspect_err(|_| self.late.push((key.into(), bytes.clone())))?;
-        match bytes {
-            Some(bytes) => self.objects.insert(key.into(), bytes),
-            None => self.objects.remove(key),
-        };
-        Ok(())
-    }
-}
-
-fn garble(times: &mut u32, key: &str, bytes: Bytes) -> Bytes {
-    if *times == 0 || !key.ends_with(".cold") {
-        return bytes;
-    }
-    *times -= 1;
-    bytes.iter().map(|byte| !byte).collect()
-}
-
-impl Bucket for FaultyBucket {
-    fn put(&self, key: &str, bytes: Bytes) -> io::Result<()> {
-        let mut it = self.0.lock();
-        let bytes = garble(&mut it.wrong_puts, key, bytes);
-        it.change(key, Some(bytes))
-    }
-
-    fn get(&self, key: &str, place: Range<u64>) -> io::Result<Bytes> {
-        let mut it = self.0.lock();
-        it.gets += 1;
-        it.admit()?;
-        let object = it.objects.get(key).ok_or(ErrorKind::NotFound)?;
-        let [start, end] = [place.start, place.end].map(|at| object.len().min(at as usize));
-        let bytes = object.slice(start..end);
-        Ok(garble(&mut it.wrong_gets, key, bytes))
-    }
-
-    fn list(&self, prefix: &str) -> io::Result<Vec<(String, u64)>> {
-        let mut it = self.0.lock();
-        it.admit()?;
-        let below = |key: &str| prefix.is_empty() || key.starts_with(&format!("{prefix}/"));
-        let objects = it.objects.iter().filter(|(key, _)| below(key));
-        Ok(objects.map(|(key, bytes)| (key.clone(), bytes.len() as u64)).collect())
-    }
-
-    fn delete(&self, key: &str) -> io::Result<()> {
-        self.0.lock().change(key, None)
-    }
-}
-
-impl FaultyBucket {
-    fn cut_off_after(&self, requests: u32, kind: ErrorKind) {
-        self.0.lock().requests_left = Some((requests, kind));
-    }
-
-    fn come_back(&self) {
-        self.0.lock().requests_left = None;
-    }
-
-    fn deliver_late_requests(&self) {
-        let mut it = self.0.lock();
-        for (key, bytes) in std::mem::take(&mut it.late) {
-            it.change(&key, bytes).unwrap();
-        }
-    }
-
-    fn keys(&self) -> Vec<String> {
-        self.0.lock().objects.keys().filter(|key| key.ends_with(".cold")).cloned().collect()
-    }
-}
 
 struct Rig {
     disk: Arc<MemoryDisk>,
@@ -369,13 +272,13 @@ fn a_cold_read_is_one_request_and_a_release_is_none() {
     rig.offload(0).unwrap();
     rig.reopen();
     rig.check();
-    rig.bucket.0.lock().gets = 0;
+    rig.bucket.contents().gets = 0;
     assert_eq!(rig.release().unwrap(), []);
-    assert_eq!(rig.bucket.0.lock().gets, 0);
+    assert_eq!(rig.bucket.contents().gets, 0);
     for (address, body) in &rig.live {
         assert_eq!(rig.values.get(*address).unwrap().unwrap(), body);
     }
-    assert_eq!(rig.bucket.0.lock().gets as usize, rig.live.len());
+    assert_eq!(rig.bucket.contents().gets as usize, rig.live.len());
 }
 
 #[test]
@@ -394,9 +297,9 @@ fn while_the_bucket_is_away_nothing_is_taken_for_lost() {
         assert_eq!(rig.release().unwrap(), []);
         rig.compact().unwrap();
         assert!(cold::is_away(&rig.values.get(addresses[0]).unwrap_err()));
-        let gets = rig.bucket.0.lock().gets;
+        let gets = rig.bucket.contents().gets;
         rig.values.scrub(Address::default(), usize::MAX).unwrap();
-        assert_eq!(rig.bucket.0.lock().gets, gets, "only the first read waits");
+        assert_eq!(rig.bucket.contents().gets, gets, "only the first read waits");
         assert_eq!(rig.values.absent(&addresses).unwrap(), []);
         assert_eq!(rig.values.take_damaged(), []);
         rig.append(50).unwrap();
@@ -419,7 +322,7 @@ fn a_lost_short_or_wrong_object_is_found_and_repaired() {
         let mut rig = Rig::cold(4);
         let keys = rig.bucket.keys();
         {
-            let objects = &mut rig.bucket.0.lock().objects;
+            let objects = &mut rig.bucket.contents().objects;
             let (own, other) = (objects[&keys[2]].clone(), objects[&keys[3]].clone());
             let foreign = other.iter().cycle().take(own.len()).copied().collect();
             match harm {
@@ -447,13 +350,13 @@ fn a_lost_short_or_wrong_object_is_found_and_repaired() {
 #[test]
 fn objects_that_come_back_count_again() {
     let mut rig = Rig::cold(5);
-    let objects = std::mem::take(&mut rig.bucket.0.lock().objects);
+    let objects = std::mem::take(&mut rig.bucket.contents().objects);
     assert!(!rig.mover.probe().unwrap());
     assert_eq!(rig.check().len(), rig.stubs().len());
     assert_eq!(rig.release().unwrap().len(), rig.live.len());
     rig.compact().unwrap();
     rig.mover.sweep().unwrap();
-    rig.bucket.0.lock().objects = objects;
+    rig.bucket.contents().objects = objects;
     rig.assert_whole();
 }
 
@@ -461,16 +364,16 @@ fn objects_that_come_back_count_again() {
 fn no_copy_goes_on_the_word_of_one_that_reads_back_wrong() {
     let mut rig = Rig::new(6);
     rig.append(100).unwrap();
-    rig.bucket.0.lock().wrong_puts = 1;
+    rig.bucket.contents().wrong_puts = 1;
     assert!(matches!(rig.offload(0), Err(Fault::Bucket(_))));
     assert_eq!(rig.stubs(), [""; 0]);
     rig.offload(0).unwrap();
-    rig.bucket.0.lock().wrong_gets = 1;
+    rig.bucket.contents().wrong_gets = 1;
     assert!(matches!(rig.recall(), Err(Fault::Bucket(_))));
     rig.recall().unwrap();
     rig.mover.sweep().unwrap();
     rig.mover.leave().unwrap();
-    assert!(rig.bucket.0.lock().objects.is_empty());
+    assert!(rig.bucket.contents().objects.is_empty());
     rig.reopen();
     rig.assert_whole();
 }

@@ -4,6 +4,7 @@ mod bounds;
 mod cache;
 mod census;
 mod cleaning;
+mod cold;
 mod damage;
 mod encryption;
 mod erasure;

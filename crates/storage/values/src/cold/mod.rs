@@ -21,6 +21,8 @@
 //! | Crash before a stub is durable, or after its removal | An object without a stub | [`Mover::check`] deletes it |
 //! | Crash in the middle of a switch | A file and its stub | The file is deleted: it may have been recycled already |
 
+#[cfg(feature = "sim")]
+mod faulty;
 mod mover;
 mod object;
 mod requests;
@@ -34,6 +36,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use segments::{Error, Unreadable};
 
+#[cfg(feature = "sim")]
+pub use faulty::FaultyBucket;
 pub use mover::{Fault, Mover};
 pub use object::{EXTENSION, is_stub};
 pub(crate) use object::{Object, Stub};

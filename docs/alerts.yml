@@ -82,7 +82,7 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: An acceptor cannot use its cold storage, so its disk is filling. `blindlog status` says why.
+          summary: A node cannot use its cold storage, so its disk is filling. `blindlog status` says why.
 
       - alert: BlindlogSlowWrites
         expr: |

@@ -12,8 +12,8 @@ use paxos::{
 };
 use store::gc::Scanned;
 use store::{
-    Applier, BucketWaits, Compaction, Flusher, FoundValues, Maintainer, Progress, Ran, Snapshot, ValueSearch,
-    Wanted,
+    Applier, BucketWaits, Compaction, Flusher, FoundValues, Maintainer, Progress, Ran, Snapshot,
+    ValueSearch, Wanted,
 };
 
 use crate::messages::Ask;

@@ -69,8 +69,15 @@ impl ShardManager {
     /// Returns once the shard is open, if this node is a member.
     pub async fn start(factory: Arc<ShardFactory>, shard: ShardId) -> Result<Self> {
         let cold = Cold::new(factory.host.identity(), shard);
-        let mut manager =
-            Self { factory, shard, running: None, folder: None, shown: None, is_erased: false, cold };
+        let mut manager = Self {
+            factory,
+            shard,
+            running: None,
+            folder: None,
+            shown: None,
+            is_erased: false,
+            cold,
+        };
         manager.settle().await?;
         Ok(manager)
     }

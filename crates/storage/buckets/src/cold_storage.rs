@@ -189,7 +189,8 @@ pub fn delete_objects(disk: &dyn Disk, owner: &Owner) -> io::Result<()> {
     let Some(Binding { folder: own, place: Some(place) }) = Binding::find(disk)? else {
         return Ok(());
     };
-    let (bucket, is_due) = (ObjectBucket::new(place, owner), |it: FolderId| it.generation <= own.generation);
+    let (bucket, is_due) =
+        (ObjectBucket::new(place, owner), |it: FolderId| it.generation <= own.generation);
     for (key, _) in bucket.list("")? {
         if key.split_once('/').and_then(|(id, _)| FolderId::parse(id)).is_some_and(is_due) {
             bucket.delete(&key)?;

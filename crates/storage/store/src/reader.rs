@@ -109,7 +109,8 @@ impl Reader {
     pub fn refill_bytes_max(&self) -> u64 {
         // All shards see the same room, and ask for their pages at once.
         let shards = self.shared.options.shards;
-        let is_tight = self.lacks_room_for_values() || self.shared.entries.values.files.is_offloading();
+        let is_tight =
+            self.lacks_room_for_values() || self.shared.entries.values.files.is_offloading();
         if is_tight { self.ample_bytes() / shards } else { u64::MAX }
     }
 
@@ -435,7 +436,8 @@ impl Shared {
     /// About how much room the values need that it has yet to fetch.
     fn lacking_bytes(&self) -> u64 {
         let state = self.state();
-        if state.has_all_rows() && !state.lacks_values || self.entries.values.files.is_offloading() {
+        if state.has_all_rows() && !state.lacks_values || self.entries.values.files.is_offloading()
+        {
             return 0;
         }
         state.mark.totals.value_bytes.saturating_sub(self.entries.values.files.bytes_on_disk())

@@ -157,7 +157,8 @@ impl ValueFiles {
     /// bucket. Opening a value shows whether it is the right one.
     pub fn get_local(&self, mut addresses: Vec<Address>) -> Result<(Vec<Value>, Vec<Address>)> {
         addresses.dedup();
-        let (found, cold) = self.files.get_local(&addresses)?;
+        let mut cold = Vec::new();
+        let found = self.files.get_local(&addresses, &mut cold)?;
         Ok((self.decode(found)?, cold))
     }
 

@@ -58,17 +58,16 @@ impl Values {
         self.get_all_but(addresses, |_| false)
     }
 
-    /// The same, but it never waits for a bucket. Also returns the addresses that have a copy there.
+    /// The same, but it never waits for a bucket. It adds to `cold` the addresses that have a copy there.
     pub fn get_local(
         &self,
         addresses: &[Address],
-    ) -> Result<(Vec<(Address, Bytes)>, Vec<Address>)> {
-        let mut cold = Vec::new();
-        let values = self.get_all_but(addresses, |copy| {
+        cold: &mut Vec<Address>,
+    ) -> Result<Vec<(Address, Bytes)>> {
+        self.get_all_but(addresses, |copy| {
             cold.extend(copy.source.is_cold.then_some(copy.cell.address));
             copy.source.is_cold
-        })?;
-        Ok((values, cold))
+        })
     }
 
     /// Whether the value lies in the bucket, and not on the disk. It reads no frame.

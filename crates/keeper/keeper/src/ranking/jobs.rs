@@ -26,7 +26,14 @@ impl Jobs {
     pub fn begin(&mut self, job: &mut Job, now: Duration) {
         job.begun_at = now;
         let (lane, progress, waits) = (job.lane, job.progress.clone(), job.waits.clone());
-        self.running.push(Running { lane, begun_at: now, progress, waits, steps: None, moved_at: now });
+        self.running.push(Running {
+            lane,
+            begun_at: now,
+            progress,
+            waits,
+            steps: None,
+            moved_at: now,
+        });
     }
 
     pub fn end(&mut self, done: &Done) {

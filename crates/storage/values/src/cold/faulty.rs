@@ -107,4 +107,3 @@ impl FaultyBucket {
         self.0.lock().objects.keys().filter(|key| key.ends_with(".cold")).cloned().collect()
     }
 }
-

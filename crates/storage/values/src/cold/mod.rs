@@ -43,8 +43,8 @@ pub use object::{EXTENSION, is_stub};
 pub(crate) use object::{Object, Stub};
 pub use requests::{Status, Sweep};
 pub use tier::PROBE;
-pub use waits::Waits;
 pub(crate) use tier::Tier;
+pub use waits::Waits;
 
 /// Of the file that says where a folder's objects lie. The rest of its name is the [`FolderId`].
 pub const BINDING_EXTENSION: &str = ".bucket";

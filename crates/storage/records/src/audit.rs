@@ -51,10 +51,9 @@ impl Witnessed {
         tx: &mut Transaction,
     ) -> Result<(), Error> {
         if tx.written_bytes() > 0
-            && let Some(mut statement) = Statement::decode(&self.statement)
+            && let Some(statement) =
+                Statement::ended(&self.statement, outcome, revision.unwrap_or(0))
         {
-            let ending = &mut statement.event.ending;
-            (ending.outcome, ending.revision) = (outcome, revision.unwrap_or(0));
             Queue::add(tx, &statement)?;
             self.is_complete.set(revision.is_some());
         }

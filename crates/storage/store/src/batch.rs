@@ -249,8 +249,9 @@ fn parse_preamble(slot: Slot, bytes: &[u8]) -> Option<(Preamble, &[u8], &[u8])> 
 }
 
 fn parse(slot: Slot, bytes: &[u8]) -> Option<Batch<'_>> {
-    let (Preamble { totals, padding, died, .. }, _, mut rest) = parse_preamble(slot, bytes)?;
-    let mut writes = Vec::<Write>::new();
+    let (Preamble { totals, padding, died, created }, _, mut rest) = parse_preamble(slot, bytes)?;
+    // A new value's row takes more bytes than its key, and mostly comes with two others.
+    let mut writes = Vec::<Write>::with_capacity(4 * created.min(rest.len() / ValueKey::BYTES));
     while !rest.is_empty() {
         let (key_len, put_lens);
         ((key_len, put_lens), rest) = postcard::take_from_bytes::<Lengths>(rest).ok()?;

@@ -86,6 +86,18 @@ impl Memtable {
         runs.find_map(|run| run.get(hash, key)).map(unpack)
     }
 
+    /// Like `get`, for each key that is not `found` yet. It takes one run at a time, so that the
+    /// processor's cache misses overlap.
+    pub(crate) fn get_all(&self, keys: &[&[u8]], found: &mut [Option<Option<Row>>]) {
+        let missing = keys.iter().enumerate().filter(|&(at, _)| found[at].is_none());
+        let mut missing = Vec::from_iter(missing.map(|(at, key)| (at, Hashed::new(key))));
+        for run in self.runs.iter().rev() {
+            missing.retain(|&(at, Hashed { key, hash })| {
+                run.get(hash, key).map(|row| found[at] = Some(unpack(row))).is_none()
+            });
+        }
+    }
+
     pub(crate) fn layer(&self, range: KeyRange) -> Layer<'_> {
         Box::new(merged(&self.runs, range).map(|(key, row)| Ok((key.into(), unpack(row)))))
     }

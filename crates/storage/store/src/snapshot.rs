@@ -315,7 +315,9 @@ impl Snapshot {
         keys: &[&[u8]],
         wait: Wait,
     ) -> impl Iterator<Item = Result<Option<Row>>> + use<'a> {
-        let unsaved: Vec<_> = keys.iter().map(|key| self.unsaved(key)).collect();
+        let mut unsaved = vec![None; keys.len()];
+        self.state.recent.get_all(keys, &mut unsaved);
+        self.state.saving.get_all(keys, &mut unsaved);
         let rest = keys.iter().zip(&unsaved).filter(|(_, row)| row.is_none()).map(|(key, _)| *key);
         let mut saved = self.state.checkpoint.get_all(&rest.collect::<Vec<_>>(), wait).into_iter();
         let mut next_saved = move || self.shared.watch(saved.next().expect("one for each key"));

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use dealing::{Sealed, ValueKey, ValueRef};
 use paxos::{Address, Slot};
 use rand::rngs::StdRng;
@@ -51,8 +51,8 @@ pub struct Transaction {
     rng: Option<StdRng>,
     /// How many writes `open` had before the running command,
     undo_from: usize,
-    /// and the rows of those that it has written again, by position and oldest first.
-    undo: Vec<(usize, Option<Row>)>,
+    /// and what those were that it has changed, by position and oldest first.
+    undo: Vec<(usize, Before)>,
     command_bytes: usize,
     /// The bodies that this run has read.
     read_bytes: Cell<usize>,
@@ -82,6 +82,12 @@ pub struct Transaction {
     pub(crate) seals_afresh: bool,
     pub(crate) fitting_bytes: usize,
     pub(crate) wait: Wait,
+}
+
+enum Before {
+    Row(Option<Row>),
+    /// The same row, with a body of this length.
+    Shorter(usize),
 }
 
 /// How much work the running command may do, in keys visited.
@@ -166,6 +172,28 @@ impl Transaction {
         footprint
     }
 
+    /// Adds `bytes` to the body of the row that this batch has [inserted](Self::insert_inline) at `key`,
+    /// if that `has_room`. Returns whether it did. It does not copy what is there.
+    pub fn extend_inline(
+        &mut self,
+        key: &[u8],
+        bytes: &[u8],
+        has_room: impl FnOnce(&Row) -> bool,
+    ) -> bool {
+        let Some(position) = self.open.position(Hashed::new(key)) else { return false };
+        let write = &self.open.writes()[position];
+        let row = write.row.as_ref().filter(|_| write.replaced == Some(Footprint::default()));
+        let Some(row) = row.filter(|it| matches!(it.body, Body::InMemory(_)) && has_room(it))
+        else {
+            return false;
+        };
+        self.undo.push((position, Before::Shorter(row.body_len())));
+        let before = self.open_bytes;
+        self.edit_body(position, |body| body.extend_from_slice(bytes));
+        self.command_bytes += self.open_bytes - before;
+        true
+    }
+
     /// False for a body that was sealed for another kind of cluster, or under another key, and for
     /// one that would have to be opened and does not.
     pub fn takes(&self, body: &Payload) -> bool {
@@ -244,7 +272,10 @@ impl Transaction {
     /// Undoes all that this command has written.
     pub fn discard(&mut self) {
         while let Some((position, before)) = self.undo.pop() {
-            self.overwrite(position, before);
+            match before {
+                Before::Row(row) => drop(self.overwrite(position, row)),
+                Before::Shorter(len) => self.edit_body(position, |body| body.truncate(len)),
+            }
         }
         for write in self.open.drain_from(self.undo_from) {
             self.open_bytes -= weight(&write.key, write.row.as_ref());
@@ -662,7 +693,17 @@ impl Transaction {
             return self.open.push(key, row, replaced);
         };
         let before = self.overwrite(position, row);
-        self.undo.push((position, before));
+        self.undo.push((position, Before::Row(before)));
+    }
+
+    fn edit_body(&mut self, position: usize, edit: impl FnOnce(&mut BytesMut)) {
+        let mut row = self.overwrite(position, None);
+        if let Some(Row { body: Body::InMemory(body), .. }) = &mut row {
+            let mut own = BytesMut::from(mem::take(body));
+            edit(&mut own);
+            *body = own.freeze();
+        }
+        self.overwrite(position, row);
     }
 
     /// Returns the row that the open batch had there.

@@ -118,10 +118,11 @@ impl WriteSet {
             let (order, key) =
                 (Arc::make_mut(&mut shared), |at: u32| &self.writes[at as usize].key);
             let mut old = order.len();
-            let mut new = Vec::from_iter(old as u32..self.writes.len() as u32);
-            new.sort_unstable_by_key(|&at| key(at));
+            let new = (old as u32..self.writes.len() as u32).map(|at| (beginning(key(at)), at));
+            let mut new = Vec::from_iter(new);
+            new.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| key(a.1).cmp(key(b.1))));
             order.resize(self.writes.len(), 0);
-            for (new_before, &at) in new.iter().enumerate().rev() {
+            for (new_before, &(_, at)) in new.iter().enumerate().rev() {
                 let old_before = order[..old].partition_point(|&it| key(it) < key(at));
                 order.copy_within(old_before..old, old_before + new_before + 1);
                 (order[old_before + new_before], old) = (at, old_before);
@@ -129,6 +130,13 @@ impl WriteSet {
         }
         shared.clone()
     }
+}
+
+/// Orders keys as they are ordered, unless it is equal. Most sorting then visits no key.
+fn beginning(key: &[u8]) -> u128 {
+    let (mut bytes, len) = ([0; 16], key.len().min(16));
+    bytes[..len].copy_from_slice(&key[..len]);
+    u128::from_be_bytes(bytes)
 }
 
 #[cfg(test)]

@@ -2,17 +2,20 @@
 //! A keeper makes pages of them, which takes too long for the executor, and one command puts those
 //! in their place.
 //!
-//! | row key      | head                 | body                |
-//! |--------------|----------------------|---------------------|
-//! | `w`          | [`Queue`]            |                     |
-//! | `w` + number | statements of a slot | or else a large one |
+//! | row key      | head        | body                      |
+//! |--------------|-------------|---------------------------|
+//! | `w`          | [`Queue`]   |                           |
+//! | `w` + number | [`SHARED`]  | some statements of a slot |
+//! | `w` + number |             | a large one               |
+//!
+//! Release 0.3.0 kept a slot's statements in the head, and then the body is empty.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use store::{Footprint, Result, Row, Transaction, View};
+use store::{Result, Row, Transaction, View};
 
 use crate::ledger::{decode, malformed, row_key};
 use crate::{Ledger, Page, Recorder, Sheet, Statement, encode};
@@ -21,9 +24,12 @@ use crate::{Ledger, Page, Recorder, Sheet, Statement, encode};
 pub const FOLD: u8 = b'w';
 pub const QUEUE: &[u8] = &[FOLD];
 
-/// Each statement that is added to a row copies it.
-const ROW_BYTES: usize = 1 << 10;
-/// A page of fewer small rows could be larger than they are.
+/// The head of a row that further statements may join. Heads are in the index, and bodies are not.
+const SHARED: &[u8] = &[0];
+const SHARED_BYTES_MAX: usize = 8 << 10;
+/// A larger statement has a row of its own.
+const SMALL_BYTES: usize = 1 << 10;
+/// A page of small statements could be larger than they are, unless they have so many rows or kilobytes.
 const SHRINKING_ROWS: u64 = 256;
 /// One command takes rows until it has either of these.
 const FOLDED_ROWS: usize = 4096;
@@ -48,36 +54,32 @@ impl Queue {
         Self::in_row(view.get(QUEUE)?)
     }
 
-    pub fn add(tx: &mut Transaction, statement: &Statement) -> Result<()> {
-        let (queue, statement) = (Self::in_row(tx.get_uncharged(QUEUE)?)?, statement.encode());
-        // A row of an earlier slot may be on its way into a page.
-        if queue.end > Self::in_row(tx.under_open(QUEUE)?)?.end {
-            let key = row_key(FOLD, queue.end - 1);
-            let open = tx.get_uncharged(&key)?.ok_or_else(malformed)?;
-            if !open.head().is_empty() && open.head().len() + statement.len() <= ROW_BYTES {
-                let head = [open.head(), &statement].concat();
-                tx.replace(&key, Footprint::default(), &head, Bytes::new());
-                return Ok(());
-            }
+    /// `statement` is an encoded [`Statement`].
+    pub fn add(tx: &mut Transaction, statement: &[u8]) -> Result<()> {
+        let (queue, is_small) =
+            (Self::in_row(tx.get_uncharged(QUEUE)?)?, statement.len() <= SMALL_BYTES);
+        let has_room =
+            |it: &Row| it.head() == SHARED && it.body_len() + statement.len() <= SHARED_BYTES_MAX;
+        let last = row_key(FOLD, queue.end.saturating_sub(1));
+        if !(is_small && tx.extend_inline(&last, statement, has_room)) {
+            let (head, body) = (if is_small { SHARED } else { &[] }, statement.to_vec());
+            tx.insert_inline(&row_key(FOLD, queue.end), head, body.into());
+            Self { end: queue.end + 1, ..queue }.save(tx);
         }
-        let key = row_key(FOLD, queue.end);
-        match statement.len() <= ROW_BYTES {
-            true => tx.insert_inline(&key, &statement, Bytes::new()),
-            false => tx.insert_inline(&key, &[], statement.into()),
-        };
-        Self { end: queue.end + 1, ..queue }.save(tx);
         Ok(())
     }
 
     /// Whether pages would take less room than its rows. While the disks are low, only that counts.
     pub fn would_shrink(self, view: &impl View) -> Result<bool> {
-        let rows = view.scan(&row_key(FOLD, self.first), Some(&row_key(FOLD, self.end)));
-        for found in rows.take(SHRINKING_ROWS as usize) {
-            if found?.1.head().is_empty() {
+        let mut count = 0;
+        for found in view.scan(&row_key(FOLD, self.first), Some(&row_key(FOLD, self.end))) {
+            let (_, row) = found?;
+            count += (row.body_len() / SMALL_BYTES).max(1) as u64;
+            if row.head().is_empty() || count >= SHRINKING_ROWS {
                 return Ok(true);
             }
         }
-        Ok(self.end - self.first >= SHRINKING_ROWS)
+        Ok(false)
     }
 
     /// The command that turns the first rows into pages. `new_id` gives each page's.

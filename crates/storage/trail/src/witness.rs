@@ -14,10 +14,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 #[cfg(doc)]
 use crate::Queue;
-use crate::{Action, Event, Who};
+use crate::{Action, Call, Ending, Event, Outcome, Who};
 
 const WITNESS: u8 = b'W';
 
@@ -89,6 +90,14 @@ impl Witness {
 impl<'a> Statement<'a> {
     pub fn decode(encoded: &'a [u8]) -> Option<Self> {
         postcard::from_bytes(encoded).ok()
+    }
+
+    /// The `encoded` one, with another outcome and revision. All before its ending is copied as it is.
+    pub fn ended(encoded: &[u8], outcome: Outcome, revision: i64) -> Option<SmallVec<[u8; 256]>> {
+        let (_, ending) = postcard::take_from_bytes::<(&[u8], (&[u8], u64), Call)>(encoded).ok()?;
+        let before = SmallVec::from_slice(&encoded[..encoded.len() - ending.len()]);
+        let ending = Ending { outcome, revision, ..postcard::from_bytes(ending).ok()? };
+        postcard::to_extend(&ending, before).ok()
     }
 
     /// `revoker` is the statement that is stored with a lease, or empty if that has expired.

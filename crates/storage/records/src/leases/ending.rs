@@ -122,7 +122,7 @@ impl Leasing<'_> {
         }
         self.pace.count(writing.finish());
         if let Some(statement) = Statement::of_revoke(&lease.revoker, &keys) {
-            Queue::add(self.tx, &statement)?;
+            Queue::add(self.tx, &statement.encode())?;
             return Ok(Vec::new());
         }
         Ok(keys)

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use store::{Error, Executor, Pipeline, Ran, Result, StateMachine, Transaction, Work};
+use store::{Error, Executor, Pipeline, Ran, Result, StateMachine, Transaction, View, Work};
 
 use crate::rig::{Rig, in_memory, options};
 use crate::script::{Map, Script, Step, delete, encode, follow, put};
@@ -38,6 +38,23 @@ impl StateMachine for ColdStart {
     }
 }
 
+/// Adds its command to one row, undoes that if it ends with `!`, and replies with the row.
+struct Diarist;
+
+impl StateMachine for Diarist {
+    fn execute(&self, command: Bytes, tx: &mut Transaction) -> Result<Bytes> {
+        let key = tx.slot().0.to_be_bytes();
+        if !tx.extend_inline(&key, &command, |row| row.body_len() < 200) {
+            tx.insert_inline(&key, b"", command.clone());
+        }
+        assert!(tx.written_bytes() >= command.len());
+        if command.ends_with(b"!") {
+            tx.discard();
+        }
+        tx.body(&tx.get(&key)?.expect("the first command is kept"))
+    }
+}
+
 fn start(machine: impl StateMachine) -> (Rig, Pipeline) {
     let options = options(1 << 20, 1000);
     let rig = Rig::new(in_memory(&options).0, options.clone());
@@ -47,6 +64,16 @@ fn start(machine: impl StateMachine) -> (Rig, Pipeline) {
 
 fn replies(ran: &Ran) -> Vec<Bytes> {
     ran.batches.iter().flat_map(|it| it.replies.clone()).map(Result::unwrap).collect()
+}
+
+#[test]
+fn a_body_that_grows_keeps_nothing_of_a_command_that_was_undone() {
+    let (rig, mut pipeline) = start(Diarist);
+    let commands = ["a".to_owned(), "b".into(), "x".repeat(150) + "!", "c".into()];
+    let work = rig.work(commands.map(Bytes::from).into());
+    // Encoding the batch checks that its bytes were counted rightly.
+    let ran = pipeline.job(work, u64::MAX).run().unwrap();
+    assert_eq!(replies(&ran), ["a", "ab", "ab", "abc"]);
 }
 
 /// CO1.

@@ -34,6 +34,9 @@ func startColdSite(t *testing.T, options cluster.Options) *coldSite {
 		"segment_bytes": "384KiB", "history_age": "1s", "log_bytes_floor": "4MiB", "scrub_interval": "1s",
 		"reserve_bytes": "16MiB",
 	}
+	if options.ColdStorage {
+		options.Tuning["hot_bytes"], options.Tuning["cache_bytes"] = "1MiB", "64KiB"
+	}
 	return &coldSite{site: startSite(t, options)}
 }
 

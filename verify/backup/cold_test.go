@@ -105,8 +105,11 @@ func TestColdStorageIsRepairedAndCanBeTurnedOff(t *testing.T) {
 	acceptors[:1].Kill()
 	copied := t.TempDir()
 	must(t, os.CopyFS(copied, os.DirFS(acceptors[0].Data())))
+	launch(t, nil, cluster.Binary(), "inspect", copied).succeeds("in cold storage, which this does not cover")
 	must(t, os.CopyFS(copied, os.DirFS(filepath.Join(place, acceptors[0].Name))))
-	launch(t, nil, cluster.Binary(), "inspect", copied).succeeds("What is not here")
+	if said := launch(t, nil, cluster.Binary(), "inspect", copied).succeeds("What is not here"); strings.Contains(said, "cold storage") {
+		t.Fatal(said)
+	}
 	must(t, acceptors.Start())
 	s.awaitCold()
 
@@ -237,15 +240,21 @@ func TestColdStorageHoldsMoreThanTheQuotaAlsoInARefill(t *testing.T) {
 	})
 }
 
-func TestAReplacedAcceptorsColdStorageIsSweptByItsSuccessor(t *testing.T) {
+func TestAReplacedNodesColdStorageIsSweptByItsSuccessor(t *testing.T) {
 	t.Parallel()
 	place, s := t.TempDir(), startColdSite(t, cluster.Options{Shards: 2, Spares: true})
 	s.setColdStorage(place)
 	s.admit(0, 200)
 	s.awaitCold()
-	old := s.Acceptors()[2]
-	former := filesBelow(filepath.Join(place, old.Name), "")
-	must(t, s.Replace(old, s.Twin(old)))
+	former := map[string]int64{}
+	for _, old := range s.Acceptors()[2:3].And(s.Keepers()[0]) {
+		maps.Copy(former, filesBelow(filepath.Join(place, old.Name), ""))
+		must(t, s.Replace(old, s.Twin(old)))
+	}
+	// Both replacements are interrupted.
+	successors := cluster.Nodes{s.Acceptors()[2], s.Keepers()[0]}
+	successors.Kill()
+	must(t, successors.Start())
 	await(t, func() error {
 		for path := range former {
 			if _, err := os.Stat(path); err == nil {

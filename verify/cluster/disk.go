@@ -87,6 +87,12 @@ func (n *Node) Objects() []File {
 	return filesBelow(n.Bucket())
 }
 
+// DecryptObject returns what the node's own keys decrypt of one of its objects.
+func (n *Node) DecryptObject(object File) []byte {
+	content, _ := os.ReadFile(object.Path)
+	return Decrypt(content, filepath.Join(n.Data(), "object"))
+}
+
 func filesBelow(folder string) (files []File) {
 	_ = filepath.WalkDir(folder, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
@@ -118,7 +124,7 @@ func (nodes Nodes) FilesHolding(needle []byte) (paths []string) {
 		}
 		for _, object := range n.Objects() {
 			content, _ := os.ReadFile(object.Path)
-			if bytes.Contains(append(content, Decrypt(content, filepath.Join(n.Data(), "object"))...), needle) {
+			if bytes.Contains(content, needle) || bytes.Contains(n.DecryptObject(object), needle) {
 				paths = append(paths, object.Path)
 			}
 		}

@@ -1,6 +1,7 @@
 //! [`Cold`] tells one shard's [`ColdStorage`] what the keeper is set to, and how it stands.
 
 use std::convert::Infallible;
+use std::fs::DirEntry;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -62,9 +63,13 @@ impl Cold {
         let erased = spawn_blocking(move || {
             state.storage = None;
             let (owner, log) = (Owner::of(&state.identity, state.shard), path.join(Folder::LOG));
+            let is_binding = |it: &DirEntry| {
+                it.file_name().to_string_lossy().ends_with(buckets::BINDING_EXTENSION)
+            };
+            let is_bound = folders::entries(&log)?.iter().any(is_binding);
             match held {
                 Some(held) => buckets::delete_objects(&*held.disk(), &owner)?,
-                None if log.exists() => buckets::delete_objects(&RealDisk::open(log)?, &owner)?,
+                None if is_bound => buckets::delete_objects(&RealDisk::open(log)?, &owner)?,
                 None => {}
             }
             erase(&path)

@@ -3,6 +3,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::Result;
@@ -18,6 +19,9 @@ use crate::{Host, inquiry};
 
 /// The extension of a folder that is being erased.
 const ERASING: &str = "erasing";
+
+/// A shard's objects cannot be deleted while its bucket is away.
+const ERASE_RETRY: Duration = Duration::from_secs(5);
 
 /// What all of a host's shards are made from.
 pub(crate) struct ShardFactory {
@@ -40,6 +44,7 @@ pub(crate) struct ShardManager {
     /// be established.
     shown: Option<Signed<Opening>>,
     is_erased: bool,
+    has_failed_to_erase: bool,
     cold: Cold,
 }
 
@@ -76,6 +81,7 @@ impl ShardManager {
             folder: None,
             shown: None,
             is_erased: false,
+            has_failed_to_erase: false,
             cold,
         };
         manager.settle().await?;
@@ -102,6 +108,7 @@ impl ShardManager {
             } else {
                 tokio::select! {
                     changed = views.changed() => changed?,
+                    () = tokio::time::sleep(ERASE_RETRY), if self.has_failed_to_erase => {}
                     later = inquiry::later_opening(&host, key, self.shard, &known) => {
                         self.shown = Some(later);
                     }
@@ -115,6 +122,7 @@ impl ShardManager {
             return Ok(());
         }
         let (ShardFactory { host, listener, .. }, shard) = (&*self.factory, self.shard);
+        self.has_failed_to_erase = false;
         let (view, name) = (host.identity().view(), &host.identity().node().name);
         let (folder, bootstrap) = (view.file().shard_dir(name, shard), self.bootstrap(&view));
         if let Some(place) = bootstrap.membership().place_of(name) {
@@ -129,11 +137,12 @@ impl ShardManager {
             // Otherwise the directory may merely be from before this keeper joined.
             && !view.latest().shard(shard).keepers.contains(name)
         {
-            // A folder that is left behind holds up `blindlog erase`, and the next start tries again.
+            // A folder that is left behind holds up `blindlog erase`.
             if let Err(error) = self.cold.erase(&folder, self.folder.take(), erase).await {
                 tracing::warn!("cannot erase a shard that has moved away: {error}");
+                self.has_failed_to_erase = true;
             }
-            self.is_erased = true;
+            self.is_erased = !self.has_failed_to_erase;
         }
         Ok(())
     }

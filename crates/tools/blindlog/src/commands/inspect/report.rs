@@ -31,6 +31,13 @@ pub fn write(tally: &Tally, has_checked_signatures: bool) -> String {
     if tally.fragments.bytes > 0 {
         sections.extend([values(tally), statistics("fragments", &tally.fragments.noise)]);
     }
+    if let absent @ 1.. = tally.stubs.saturating_sub(tally.objects) {
+        sections[0] += &format!(
+            "\n\n  It also has {} in cold storage, which this does not cover. Copy the node's objects \
+             into a copy\n  of this folder, and inspect that.",
+            counted(absent, "file")
+        );
+    }
     if tally.alarms.is_empty() {
         sections.push(ABSENT.to_owned());
     }

@@ -8,6 +8,7 @@ use acceptor::{Entry, Exhibit};
 use membership::Directory;
 use paxos::acceptor::Seat;
 use paxos::{AcceptorId, ClusterId, DealingId, HardState, ShardId, Slot};
+use values::cold;
 
 use super::fragments::Fragments;
 use super::noise::{Noise, Seen, TEXT_RUN_SUSPECT, longest_text_run};
@@ -21,6 +22,9 @@ pub struct Tally {
     /// When each file was last written.
     pub file_times: Vec<SystemTime>,
     pub vanished_files: usize,
+    /// The files that stand for objects in cold storage, and the objects that were copied in.
+    pub stubs: usize,
+    pub objects: usize,
     /// With the shares' and fragments' own, these add up to the files' lengths.
     pub hard_state_bytes: u64,
     pub copied_share_bytes: u64,
@@ -55,6 +59,12 @@ impl Tally {
         self.file_times.push(written);
         if name.extension().is_some_and(|it| it == "stamp") {
             self.stamps.push(format!("{name:?}"));
+        }
+        let file_name = name.file_name().unwrap_or_default().to_string_lossy();
+        if cold::is_stub(&file_name) {
+            self.stubs += 1;
+        } else if file_name.ends_with(cold::EXTENSION) {
+            self.objects += 1;
         }
         let (scraps_before, mut text_run, mut flushed) = (self.scrap_bytes, 0, None);
         for (length, exhibit) in exhibits {

@@ -43,6 +43,8 @@ pub struct Cluster {
     quorums: Quorums,
     zones: Vec<Zone>,
     nodes: Vec<Node>,
+    /// Where each name is in `nodes`.
+    places: BTreeMap<String, usize>,
     shards: Vec<Shard>,
     wan: Wan,
     path: PathBuf,
@@ -128,6 +130,7 @@ impl Cluster {
             slips,
             quorums,
             zones: layout.zones,
+            places: layout.nodes.iter().map(|it| it.name.clone()).zip(0..).collect(),
             nodes: layout.nodes,
             shards: layout.shards,
             wan: layout.wan,
@@ -183,7 +186,7 @@ impl Cluster {
     }
 
     pub fn node(&self, name: &str) -> Option<&Node> {
-        self.nodes.iter().find(|node| node.name == name)
+        self.places.get(name).map(|&at| &self.nodes[at])
     }
 
     /// The whole pool, in the order of the file.

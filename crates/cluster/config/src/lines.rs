@@ -109,7 +109,7 @@ impl Tables {
             InheritedSlots { .. } => {
                 self.inherited_slots.iter().map(|it| it.span().start).collect()
             }
-            TooManyKeepers(_) | TooManyShards(_) | NoCompany(_) => Vec::new(),
+            TooManyKeepers(_) | TooManyKeepersInAShard(_) | TooManyShards(_) | NoCompany(_) => Vec::new(),
         }
     }
 }

@@ -180,7 +180,7 @@ pub fn streams_of_link(cluster: &Cluster, role: Role, topic: Topic) -> u8 {
     let streams = cluster.tuning.streams_per_link;
     match (topic, role, cluster.sharing) {
         (Topic::Directory, ..) => 1,
-        (_, Role::Keeper, Sharing::Ssms) => {
+        (Topic::Shard(_), Role::Keeper, Sharing::Ssms) => {
             streams.saturating_mul(cluster.quorums().threshold() as u8)
         }
         _ => streams,

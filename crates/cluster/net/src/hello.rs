@@ -23,6 +23,8 @@ const HELLO_WEIGHT_MAX: usize = 64 << 10;
 const ACCEPTOR_ANSWER_BYTES_MAX: usize = 8 << 10;
 /// Twice what its status says of one shard at most.
 const SHARD_STATUS_BYTES_MAX: usize = 512;
+/// What its status says of one keeper, besides the name.
+const GENERATION_BYTES_MAX: usize = 16;
 /// It may hold a configuration, or a status of some kilobytes for each of a thousand shards.
 const KEEPER_ANSWER_BYTES_MAX: usize = 32 << 20;
 /// A true one is a file's name, and so has no more. A false one ends up in the log.
@@ -93,7 +95,13 @@ pub async fn greet(
     // A command's file may be of any age.
     let version = view.protocol().min(*PROTOCOLS.end());
     let (cluster, speaks_next) = (view.file(), version < *PROTOCOLS.end());
-    let shards = if matches!(purpose, Purpose::Status) { cluster.shards().len() } else { 0 };
+    let status_bytes = match purpose {
+        Purpose::Status => {
+            let generations = cluster.keepers().map(|it| it.name.len() + GENERATION_BYTES_MAX);
+            cluster.shards().len() * SHARD_STATUS_BYTES_MAX + generations.sum::<usize>()
+        }
+        _ => 0,
+    };
     let purpose = serde_json::json!(purpose);
     write(
         stream,
@@ -102,7 +110,7 @@ pub async fn greet(
     .await?;
     let bytes_max = match listener {
         Role::Keeper => KEEPER_ANSWER_BYTES_MAX,
-        Role::Acceptor => ACCEPTOR_ANSWER_BYTES_MAX + shards * SHARD_STATUS_BYTES_MAX,
+        Role::Acceptor => ACCEPTOR_ANSWER_BYTES_MAX + status_bytes,
     };
     read::<Answer>(stream, bytes_max).await?.map_err(Error::Refused)
 }

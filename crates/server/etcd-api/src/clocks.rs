@@ -1,4 +1,4 @@
-//! The keepers tell each other the time, so that no one wall clock decides which request ids are
+//! Neighbouring keepers tell each other the time, so that no one wall clock decides which request ids are
 //! from ahead. [`Clocks`] has what this keeper was told.
 
 use std::collections::HashMap;
@@ -43,7 +43,9 @@ impl Api {
             since_1970: UNIX_EPOCH.elapsed().unwrap_or_default(),
         };
         loop {
-            tokio::join!(self.tell_all(time), sleep(TELLING_INTERVAL));
+            let shards = self.cluster.shards().iter().map(|it| it.id);
+            let near = shards.filter(|&it| !self.host.is_distant(it)).collect();
+            tokio::join!(self.tell(near, time), sleep(TELLING_INTERVAL));
         }
     }
 }

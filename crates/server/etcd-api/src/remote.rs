@@ -156,8 +156,15 @@ impl Api {
 
     /// Tells the keepers of every shard.
     pub fn tell_all<Q: Fn() -> Question>(&self, news: Q) -> impl Future<Output = ()> + use<Q> {
-        let shards = self.cluster.shards();
-        let told = shards.iter().map(|it| self.ask_all(it.id, ClientId::default(), news()));
+        self.tell(self.cluster.shards().iter().map(|it| it.id).collect(), news)
+    }
+
+    pub fn tell<Q: Fn() -> Question>(
+        &self,
+        shards: Vec<ShardId>,
+        news: Q,
+    ) -> impl Future<Output = ()> + use<Q> {
+        let told = shards.into_iter().map(|it| self.ask_all(it, ClientId::default(), news()));
         timeout(TELLING_INTERVAL, join_all(told)).map(drop)
     }
 

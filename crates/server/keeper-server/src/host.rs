@@ -34,6 +34,10 @@ pub const CONFIGURATION_SHARD: ShardId = ShardId(0);
 /// How often a read that waits here looks again at whether the leader would answer it sooner.
 const READ_REVIEW_INTERVAL: Duration = Duration::from_millis(50);
 
+/// For [`Host::confirm_rights`]. All are asked within the patience of `blindlog status`.
+const OTHER_SHARDS_ASKED: u32 = 4;
+const OTHER_SHARD_INTERVAL: Duration = Duration::from_millis(100);
+
 #[derive(Clone)]
 pub struct Host(Arc<Shared>);
 
@@ -41,6 +45,7 @@ struct Shared {
     identity: Identity,
     account: store::Account,
     shards: RwLock<BTreeMap<ShardId, Handle>>,
+    shards_changed: watch::Sender<()>,
     forwarder: Forwarder,
     keyring: store::Keyring,
     recorder: trail::Recorder,
@@ -94,6 +99,7 @@ pub async fn prepare<M: StateMachine>(
     let host = Host(Arc::new(Shared {
         account: account.clone(),
         shards: RwLock::default(),
+        shards_changed: watch::Sender::new(()),
         forwarder: Forwarder::new(&identity)?,
         keyring: keyring.clone(),
         recorder: trail::Recorder::default(),
@@ -227,11 +233,30 @@ impl Host {
     }
 
     /// Returns once this keeper has every change of rights whose command had returned before the
-    /// call. A command waits for every shard, so any that has a quorum can tell.
+    /// call. A command waits for every shard, so any that has a quorum can tell. Its own are asked at
+    /// once, and a few others one by one, since they may have to be dialed.
     pub async fn confirm_rights(&self) -> Result<(), Refusal> {
         let file = self.identity().view().file().clone();
-        let each = file.shards().iter().map(|it| Box::pin(self.confirm_configuration(it.id)));
+        let (own, others): (Vec<_>, Vec<_>) =
+            file.shards().iter().map(|it| it.id).partition(|&it| !self.0.forwarder.is_distant(it));
+        let turns = (u32::from(!own.is_empty())..=OTHER_SHARDS_ASKED).zip(others);
+        let each = own.into_iter().map(|it| (0, it)).chain(turns).map(|(turn, shard)| {
+            Box::pin(async move {
+                if turn > 0 {
+                    tokio::time::sleep(OTHER_SHARD_INTERVAL * turn).await;
+                }
+                self.confirm_configuration(shard).await
+            })
+        });
         select_ok(each).await.map(drop)
+    }
+
+    /// Returns once a keeper of `shard` runs here.
+    pub async fn until_held(&self, shard: ShardId) {
+        let mut changes = self.0.shards_changed.subscribe();
+        while !self.0.shards.read().contains_key(&shard) {
+            changes.changed().await.expect("the sender is ours");
+        }
     }
 
     /// The keeper here that can answer reads of `shard`. If there is none, [`Host::ask`] another.
@@ -303,13 +328,18 @@ impl Host {
         self.0.shards.read().values().any(|keeper| keeper.status().link_is_congested)
     }
 
-    /// Asks every keeper in reach, member of `shard` or not.
+    /// Asks the keepers of `shard`, and its own neighbours.
     pub async fn answers_at_another_keeper(&self, shard: ShardId) -> bool {
         let probe = || {
             let host = self.clone();
             async move { host.0.forwarder.probe(shard).await }
         };
         self.0.probes.join(shard, probe).await.is_ok()
+    }
+
+    /// Whether `shard` has keepers that are dialed only when it is called.
+    pub fn is_distant(&self, shard: ShardId) -> bool {
+        self.0.forwarder.is_distant(shard)
     }
 
     pub fn reaches_another_keeper(&self) -> bool {
@@ -471,6 +501,7 @@ impl Host {
             Some(keeper) => self.0.shards.write().insert(shard, keeper),
             None => self.0.shards.write().remove(&shard),
         };
+        self.0.shards_changed.send_replace(());
     }
 
     pub(crate) fn site_keys(&self) -> watch::Receiver<site_key::Held> {

@@ -39,7 +39,8 @@ pub(crate) async fn guide(
 }
 
 /// Returns an opening that is later than `known`, and perhaps not established. It asks only while
-/// no keeper says that it leads the shard, since a leader announces its own.
+/// no keeper says that it leads the shard, since a leader announces its own. Of the shards whose
+/// keepers it does not hear, it asks about one in two rounds.
 pub(crate) async fn later_opening(
     host: &Host,
     key: &SigningKey,
@@ -51,9 +52,11 @@ pub(crate) async fn later_opening(
         Bootstrap::Founders(_) | Bootstrap::Hint(_) => (Rank::default(), None),
     };
     let (quorums, mut sightings) = (host.identity().view().file().quorums(), Sightings::default());
+    let shards = host.identity().cluster().shards().len() as u32;
     loop {
         sleep(ROUND).await;
-        if host.forwarder().leading_ballot(shard).is_some() {
+        let is_due = host.forwarder().follows(shard) || rand::random_ratio(1, 2 * shards);
+        if !is_due || host.forwarder().leading_ballot(shard).is_some() {
             continue;
         }
         let listed = host.identity().view().latest().membership(shard).acceptors;

@@ -25,6 +25,7 @@ mod links;
 mod machine;
 mod mailbox;
 mod manager;
+mod neighbours;
 mod published;
 mod requests;
 mod shard;

@@ -14,8 +14,10 @@ use crate::layout::{Layout, QuorumSizes};
 use crate::{Node, Role, Spelling, TxnLimits, Zone};
 pub use violation::Violation;
 
-/// As many as a `KeeperId` can tell apart.
-const KEEPERS_MAX: usize = 256;
+/// A keeper that is called about every shard has links to all the others.
+const KEEPERS_MAX: usize = 1024;
+/// As many as a `KeeperId` can tell apart. Before protocol 14, the whole pool may have no more.
+const SHARD_KEEPERS_MAX: usize = 256;
 
 /// Each shard has threads, files and connections of its own on every node that holds it.
 pub const SHARDS_MAX: usize = 1024;
@@ -182,6 +184,12 @@ fn keepers_are_trusted_and_enough(layout: &Layout, quorums: Quorums, found: &mut
         found.push(Violation::TooFewKeepers { keepers, crashes });
     } else if keepers.len() > KEEPERS_MAX {
         found.push(Violation::TooManyKeepers(keepers.len()));
+    } else if keepers.len() > SHARD_KEEPERS_MAX && !crate::is_upgraded(layout.protocol) {
+        found.push(Violation::NeedsUpgrade("a pool of more than 256 keepers"));
+    }
+    let in_one = layout.shards.iter().map(|it| it.keepers.len()).max().unwrap_or(keepers.len());
+    if in_one > SHARD_KEEPERS_MAX {
+        found.push(Violation::TooManyKeepersInAShard(in_one));
     }
 }
 

@@ -2,7 +2,7 @@
 
 use paxos::{AcceptorId, QuorumError, ShardId};
 
-use super::{KEEPERS_MAX, SHARDS_MAX};
+use super::{KEEPERS_MAX, SHARD_KEEPERS_MAX, SHARDS_MAX};
 use crate::clients::Pattern;
 use crate::{Role, TxnLimits};
 
@@ -43,6 +43,8 @@ pub enum Violation {
     TooFewKeepers { keepers: Vec<String>, crashes: usize },
     #[error("too many keepers: {0}; run at most {KEEPERS_MAX}")]
     TooManyKeepers(usize),
+    #[error("too many keepers in one shard: {0}; list at most {SHARD_KEEPERS_MAX}")]
+    TooManyKeepersInAShard(usize),
     #[error(
         "{} share the machine {machine}, so one crash would count as several; move them apart, or \
          if they are apart already, give each its own `machine`", nodes.join(" and ")

@@ -32,6 +32,7 @@ impl Copies {
 
 /// Whenever this keeper leads `shard`. On low disks only if that saves room, or a backup waits for them.
 pub async fn fold_in_time(host: Host, shard: ShardId, copies: Copies) {
+    host.until_held(shard).await;
     let mut empty_at = Instant::now();
     loop {
         match as_leader(&host, shard).await {

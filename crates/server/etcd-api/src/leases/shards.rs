@@ -100,6 +100,9 @@ impl Api {
             async |task: Task| (task.id, steps::settle(courier, shard, &task).await.is_ok());
         let (mut running, mut ids, mut from) = (FuturesUnordered::new(), HashSet::new(), 0);
         loop {
+            if running.is_empty() {
+                self.host.until_held(shard).await;
+            }
             // A keeper that is being drained leads until its successor is current.
             let keeper = self.host.shards().remove(&shard);
             let leader = keeper.filter(|it| it.status().state == keeper::State::Leader);

@@ -14,6 +14,9 @@ use tokio::sync::oneshot;
 use super::messages::{Call, Kind, Outcome, Return, Standings};
 use keeper::{HeldBytes, Refusal};
 
+/// How long calls wait for a new link. It allows for a lost packet or two.
+pub const DIALING_PATIENCE: Duration = Duration::from_secs(2);
+
 pub struct Line {
     sender: net::Sender<Call>,
     pub state: Arc<Mutex<LineState>>,
@@ -23,6 +26,8 @@ pub struct Line {
 pub struct LineState {
     pub connected_at: Option<Instant>,
     pub standings: Standings,
+    /// `None` once it has been connected.
+    dialed_at: Option<Instant>,
     polled_at: Option<Instant>,
     last_id: u64,
     waiting: HashMap<u64, Waiter>,
@@ -39,11 +44,17 @@ struct Waiter {
 
 impl Line {
     pub fn dial(identity: &Identity, peer: &Peer) -> Self {
-        let state = Arc::<Mutex<LineState>>::default();
+        let state = LineState { dialed_at: Some(Instant::now()), ..LineState::default() };
+        let state = Arc::new(Mutex::new(state));
         let (heard, told) = (state.clone(), identity.clone());
         let sender =
             net::dial(identity, peer, Topic::Calls, move |it| heard.lock().hear(it, &told));
         Self { sender, state }
+    }
+
+    /// Whether it is new, and has not yet had time to open.
+    pub fn is_dialing(&self) -> bool {
+        self.state.lock().dialed_at.is_some_and(|at| at.elapsed() < DIALING_PATIENCE)
     }
 
     /// Asks for the other keeper's standings, and for a configuration newer than `version`, unless
@@ -116,7 +127,7 @@ impl LineState {
 
     fn hear(&mut self, event: Event<Return>, identity: &Identity) {
         match event {
-            Event::Connected => self.connected_at = Some(Instant::now()),
+            Event::Connected => (self.connected_at, self.dialed_at) = (Some(Instant::now()), None),
             // Ids go on rising: a call that raced with the break may yet be answered.
             Event::Disconnected => *self = Self { last_id: self.last_id, ..Self::default() },
             Event::Message(Return::Standings(standings)) => self.standings = standings,

@@ -1,34 +1,33 @@
 //! The [`Forwarder`] forwards a request to the leader of a shard in which this keeper is no
-//! member, or is catching up. Every keeper hears from every other what it leads, so that one hop
-//! is enough.
+//! member, or is catching up. The keepers of a shard that is being called say what they lead, so one
+//! hop is enough.
 //!
 //! A call is made again only if it is known to have had no effect.
 
+mod contacts;
 mod line;
 mod messages;
 mod questions;
 mod subscribers;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::future::ready;
 use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
-use config::Role;
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use membership::View;
-use net::{Identity, Peer};
-use parking_lot::RwLock;
+use net::Identity;
 use paxos::ShardId;
 use reactors::{Place, Reactors};
 use store::ClientId;
 
+use crate::neighbours::keepers_of;
 use crate::{Handle, Host, WriteResult, await_configuration, machine};
+use contacts::{Contacts, Remote};
 use keeper::{Refusal, State};
-use line::Line;
 use messages::{Call, Kind, Outcome, Return};
 pub(crate) use messages::{Standing, Standings};
 use questions::Questions;
@@ -41,8 +40,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// Enough to learn who has taken over a shard. A call that waits holds up its client's connection.
 const ATTEMPTS_MAX: usize = 6;
-/// With none of a shard's keepers in reach for this long, its calls no longer wait for one.
-const OUTAGE_AFTER: Duration = Duration::from_secs(1);
+/// How often a call looks whether the links that it waits for have opened.
+const DIALING_INTERVAL: Duration = Duration::from_millis(5);
 /// A keeper that keeps restarting must not be handed shards each time.
 const STEADY_AFTER: Duration = Duration::from_secs(2);
 
@@ -52,8 +51,7 @@ pub type Answerer =
 
 pub(crate) struct Forwarder {
     identity: Identity,
-    remotes: RwLock<HashMap<String, Arc<Remote>>>,
-    out_of_reach_since: RwLock<HashMap<ShardId, Instant>>,
+    contacts: Contacts,
     pub answerer: OnceLock<Answerer>,
     questions: Questions,
     subscribers: Subscribers,
@@ -61,27 +59,12 @@ pub(crate) struct Forwarder {
     serving: Place,
 }
 
-/// Two links, so that no flood of answers can break the one that has writes under way.
-struct Remote {
-    peer: Peer,
-    writes: Line,
-    questions: Line,
-}
-
 impl Forwarder {
     pub fn new(identity: &Identity) -> std::io::Result<Self> {
         let serving = Reactors::start("calls", 1, || ())?.next_place();
-        let (remotes, out_of_reach_since, answerer, questions, subscribers) = Default::default();
-        let identity = identity.clone();
-        Ok(Self {
-            identity,
-            remotes,
-            out_of_reach_since,
-            answerer,
-            questions,
-            subscribers,
-            serving,
-        })
+        let (answerer, questions, subscribers) = Default::default();
+        let (identity, contacts) = (identity.clone(), Contacts::new(identity));
+        Ok(Self { identity, contacts, answerer, questions, subscribers, serving })
     }
 
     pub async fn write(&self, shard: ShardId, command: Bytes) -> WriteResult {
@@ -94,115 +77,102 @@ impl Forwarder {
 
     /// Puts `question` to every keeper in reach that offers `shard`, and drops their answers.
     pub async fn ask_all(&self, shard: ShardId, question: Bytes) {
-        let bytes_max = self.identity.view().latest().tuning.queue_bytes;
+        self.reach(shard).await;
+        let view = self.identity.view();
+        let bytes_max = view.latest().tuning.queue_bytes;
         let ask = async |remote: Arc<Remote>| {
-            if remote.questions.state.lock().standings.contains_key(&shard) {
+            if remote.standing_in(shard).is_some() {
                 let (client, body) = (ClientId::default(), question.clone());
                 remote.questions.call(Kind::Question, shard, client, body, bytes_max).await;
             }
         };
-        let asked = FuturesUnordered::from_iter(self.remotes.read().values().cloned().map(ask));
-        asked.count().await;
+        let keepers = keepers_of(&view, shard).filter_map(|name| self.contacts.get(name));
+        FuturesUnordered::from_iter(keepers.map(ask)).count().await;
     }
 
     pub async fn confirm(&self, shard: ShardId) -> Result<(), Refusal> {
         self.call(shard, Kind::Confirm, ClientId::default(), Bytes::new()).await.map(drop)
     }
 
-    /// Succeeds as soon as `shard` answers at any other keeper.
+    /// Succeeds as soon as `shard` answers at another of its keepers, or at a neighbour.
     pub async fn probe(&self, shard: ShardId) -> Result<(), Refusal> {
-        let bytes_max = self.identity.view().latest().tuning.queue_bytes;
+        self.reach(shard).await;
+        let view = self.identity.view();
+        let bytes_max = view.latest().tuning.queue_bytes;
+        let mut keepers = BTreeMap::from_iter(self.contacts.neighbours());
+        let own = |name: &str| Some((name.to_owned(), self.contacts.get(name)?));
+        keepers.extend(keepers_of(&view, shard).filter_map(own));
         let probe = async |remote: Arc<Remote>| {
             let (client, body) = (ClientId::default(), Bytes::new());
             let outcome = remote.questions.call(Kind::Probe, shard, client, body, bytes_max).await;
             matches!(outcome, Some(Outcome::Done { .. }))
         };
-        let probes = FuturesUnordered::from_iter(self.remotes.read().values().cloned().map(probe));
+        let probes = FuturesUnordered::from_iter(keepers.into_values().map(probe));
         probes.any(ready).await.then_some(()).ok_or(Refusal::NoLeader)
     }
 
     /// Whether another keeper of `shard` leads it, or is current and staying.
     pub fn has_fit_keeper(&self, shard: ShardId) -> bool {
-        self.best(shard).is_some_and(|(standing, _)| standing > Standing::Leaving)
+        self.contacts.best(shard).is_some_and(|(standing, _)| standing > Standing::Leaving)
     }
 
-    /// Whether a call for `shard`, of any kind, would leave at once.
+    /// Whether it hears what the keepers of `shard` lead, without a call to make it dial them.
+    pub fn follows(&self, shard: ShardId) -> bool {
+        self.contacts.has_route(shard)
+    }
+
+    pub fn is_distant(&self, shard: ShardId) -> bool {
+        self.contacts.is_distant(shard)
+    }
+
+    /// Whether a call for `shard`, of any kind, would leave at once, or would have to dial first anyway.
     pub fn reaches(&self, shard: ShardId) -> bool {
-        self.best(shard).is_some_and(|(_, it)| it.writes.state.lock().connected_at.is_some())
+        let is_up = |(_, it): (_, Arc<Remote>)| it.writes().state.lock().connected_at.is_some();
+        self.contacts.best(shard).is_some_and(is_up) || self.contacts.is_distant(shard)
     }
 
     pub fn leading_ballot(&self, shard: ShardId) -> Option<u64> {
-        match self.best(shard)? {
+        match self.contacts.best(shard)? {
             (Standing::Leader { ballot }, _) => Some(ballot),
             _ => None,
         }
     }
 
-    /// What the other keepers last said of their shards.
+    /// What its neighbours last said of their shards.
     pub fn steady_keepers(&self) -> BTreeMap<String, Standings> {
-        let steady = |(name, remote): (&String, &Arc<Remote>)| {
+        let steady = |(name, remote): (String, Arc<Remote>)| {
             let state = remote.questions.state.lock();
-            (state.connected_at?.elapsed() > STEADY_AFTER)
-                .then(|| (name.clone(), state.standings.clone()))
+            (state.connected_at?.elapsed() > STEADY_AFTER).then(|| (name, state.standings.clone()))
         };
-        self.remotes.read().iter().filter_map(steady).collect()
+        self.contacts.neighbours().into_iter().filter_map(steady).collect()
     }
 
-    /// Keeps links to all other keepers, and keeps them told of `host`'s standings.
+    /// Keeps the links to other keepers, and keeps its callers told of `host`'s standings.
     pub async fn keep_in_touch(&self, host: &Host) -> Infallible {
-        let mut views = self.identity.views();
+        let (mut views, mut held) = (self.identity.views(), Vec::new());
         views.mark_changed();
         loop {
             let is_new = views.has_changed().is_ok_and(|is_new| is_new);
             let view = views.borrow_and_update().clone();
-            if is_new {
-                self.follow(&view);
+            let earlier = std::mem::replace(&mut held, host.shards().into_keys().collect());
+            if is_new || held != earlier {
+                self.contacts.follow(&view, &held);
             }
             let is_upgraded = config::is_upgraded(view.protocol());
             if is_upgraded {
                 self.subscribers.tell_changes(|| standings_of(host));
             }
             let interval = if is_upgraded { REFRESH_INTERVAL } else { Duration::ZERO };
-            for remote in self.remotes.read().values() {
-                remote.questions.poll(view.directory().version(), interval);
-            }
-            self.note_outages(&view);
+            let version = view.directory().version();
+            self.contacts.review(&view, |remote| remote.questions.poll(version, interval));
             tokio::time::sleep(POLL_INTERVAL).await;
         }
-    }
-
-    fn follow(&self, view: &View) {
-        let keepers = view.keepers();
-        let mut remotes = self.remotes.write();
-        remotes.retain(|name, _| keepers.iter().any(|keeper| keeper.name == *name));
-        for keeper in keepers.iter().filter(|it| it.name != self.identity.node().name) {
-            let remote = remotes.entry(keeper.name.clone()).or_insert_with(|| {
-                let peer = Peer::new(Role::Keeper, keeper.clone());
-                let [writes, questions] = [(); 2].map(|()| Line::dial(&self.identity, &peer));
-                Arc::new(Remote { peer, writes, questions })
-            });
-            remote.peer.update(keeper);
-        }
-    }
-
-    fn note_outages(&self, view: &View) {
-        let mut since = self.out_of_reach_since.write();
-        for shard in view.file().shards() {
-            match self.best(shard.id) {
-                Some(_) => _ = since.remove(&shard.id),
-                None => _ = since.entry(shard.id).or_insert_with(Instant::now),
-            }
-        }
-    }
-
-    fn is_outage(&self, shard: ShardId) -> bool {
-        self.out_of_reach_since.read().get(&shard).is_some_and(|it| it.elapsed() > OUTAGE_AFTER)
     }
 
     /// A write that is on its way here when the process ends has an unknown outcome. So once this
     /// keeper offers no shards, it stays until the others have heard so.
     pub async fn let_callers_leave(&self) {
-        if !self.remotes.read().is_empty() {
+        if !self.contacts.neighbours().is_empty() {
             tokio::time::sleep(POLL_INTERVAL * 3).await;
         }
     }
@@ -211,27 +181,55 @@ impl Forwarder {
     /// long that was on the link. This keeper must offer no shards any more.
     pub async fn bid_farewell(&self) {
         let bid = async |remote: Arc<Remote>| {
+            while remote.questions.is_dialing() {
+                tokio::time::sleep(DIALING_INTERVAL).await;
+            }
             let (client, body) = (ClientId::default(), Bytes::new());
             remote.questions.call(Kind::Farewell, ShardId(0), client, body, usize::MAX).await;
         };
-        let farewells = FuturesUnordered::from_iter(self.remotes.read().values().cloned().map(bid));
-        farewells.count().await;
+        let mut callers = BTreeMap::from_iter(self.contacts.neighbours());
+        callers.retain(|_, it| it.questions.state.lock().connected_at.is_some());
+        for name in self.subscribers.names() {
+            let remote = self.contacts.get(&name).or_else(|| self.contacts.dial(&name));
+            callers.extend(remote.map(|it| (name.to_string(), it)));
+        }
+        FuturesUnordered::from_iter(callers.into_values().map(bid)).count().await;
     }
 
     /// Whether a write is under way to the keeper called `name`, or one might yet be sent there.
     fn relies_on(&self, name: &str) -> bool {
-        self.remotes.read().get(name).is_some_and(|remote| {
+        self.contacts.get(name).is_some_and(|remote| {
             let offers_shards = !remote.questions.state.lock().standings.is_empty();
-            offers_shards || !remote.writes.state.lock().is_idle()
+            offers_shards || remote.has_writes_under_way()
         })
+    }
+
+    /// The best keeper to call about `shard`. It waits only for links that are new.
+    async fn reach(&self, shard: ShardId) -> Option<Arc<Remote>> {
+        self.contacts.want(shard);
+        loop {
+            match self.contacts.best(shard) {
+                Some((Standing::Leader { .. }, leader)) => return Some(leader),
+                best if !self.contacts.is_dialing(shard) => return best.map(|(_, it)| it),
+                _ => {}
+            }
+            let view = self.identity.view();
+            for remote in keepers_of(&view, shard).filter_map(|name| self.contacts.get(name)) {
+                remote.questions.poll(view.directory().version(), REFRESH_INTERVAL);
+            }
+            tokio::time::sleep(DIALING_INTERVAL).await;
+        }
     }
 
     async fn call(&self, shard: ShardId, kind: Kind, client: ClientId, body: Bytes) -> WriteResult {
         let bytes_max = self.identity.view().latest().tuning.queue_bytes;
         for _ in 0..ATTEMPTS_MAX {
-            if let Some((_, remote)) = self.best(shard) {
+            if let Some(remote) = self.reach(shard).await {
                 let is_write = matches!(kind, Kind::Write);
-                let line = if is_write { &remote.writes } else { &remote.questions };
+                let line = if is_write { remote.writes() } else { &remote.questions };
+                while line.is_dialing() && remote.standing_in(shard).is_some() {
+                    tokio::time::sleep(DIALING_INTERVAL).await;
+                }
                 match line.call(kind, shard, client, body.clone(), bytes_max).await {
                     Some(Outcome::Done { reply, .. }) if is_write => return Ok(reply),
                     Some(Outcome::Done { reply, configuration }) => {
@@ -246,25 +244,12 @@ impl Forwarder {
                     None if is_write => return Err(Refusal::TimedOut),
                     None | Some(Outcome::NotHere) => {}
                 }
-            } else if self.is_outage(shard) {
+            } else if self.contacts.is_outage(shard) {
                 break;
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         Err(Refusal::NoLeader)
-    }
-
-    /// With no leader in sight, a standby holds the request until there is one.
-    fn best(&self, shard: ShardId) -> Option<(Standing, Arc<Remote>)> {
-        let (view, remotes) = (self.identity.view(), self.remotes.read());
-        let wanted = &view.latest().shard(shard).keepers;
-        let members = view.directory().membership(shard).into_iter().flat_map(|it| it.places());
-        let leaving = members.map(|(_, it)| &it.name).filter(|name| !wanted.contains(name));
-        let keepers = wanted.iter().chain(leaving).filter_map(|name| remotes.get(name));
-        let present = keepers.filter_map(|remote| {
-            Some((*remote.questions.state.lock().standings.get(&shard)?, remote))
-        });
-        present.max_by_key(|(standing, _)| *standing).map(|(standing, it)| (standing, it.clone()))
     }
 }
 

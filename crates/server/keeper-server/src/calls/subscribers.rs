@@ -28,8 +28,14 @@ impl Subscribers {
         all.insert(to.clone(), Subscriber { back: back.clone(), told: standings });
     }
 
+    pub fn names(&self) -> Vec<Arc<str>> {
+        let all = self.0.lock();
+        all.iter().filter(|(_, it)| it.back.is_connected()).map(|(name, _)| name.clone()).collect()
+    }
+
     pub fn tell_changes(&self, look: impl FnOnce() -> Standings) {
         let (mut all, standings) = (self.0.lock(), look());
+        all.retain(|_, it| it.back.is_connected());
         for Subscriber { back, told } in all.values_mut().filter(|it| it.told != standings) {
             back.send(Return::Standings(standings.clone()));
             told.clone_from(&standings);

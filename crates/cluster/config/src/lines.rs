@@ -109,7 +109,11 @@ impl Tables {
             InheritedSlots { .. } => {
                 self.inherited_slots.iter().map(|it| it.span().start).collect()
             }
-            TooManyKeepers(_) | TooManyKeepersInAShard(_) | TooManyShards(_) | NoCompany(_) => Vec::new(),
+            TooManyKeepers(_)
+            | TooManyKeepersBeforeUpgrade(_)
+            | TooManyKeepersInAShard(_)
+            | TooManyShards(_)
+            | NoCompany(_) => Vec::new(),
         }
     }
 }

@@ -8,8 +8,9 @@ use anyhow::ensure;
 use bytesize::ByteSize;
 use humantime::parse_duration;
 
-use crate::mix::Mix;
+use crate::mix::{Kind, Mix};
 use crate::record::patients_for;
+use crate::selection::Part;
 use crate::value_size::ValueSize;
 
 const OWN_NAME: &str = "blindlog-bench";
@@ -51,7 +52,7 @@ pub struct Args {
     /// Requests a second, reads and writes together
     #[arg(long, default_value = "1000", help_heading = "When")]
     pub(crate) rate: NonZero<u32>,
-    /// How long to measure; 0s leaves only --load or --verify
+    /// How long to measure; 0s leaves only --load, --verify or --count
     #[arg(long, default_value = "30s", value_parser = parse_duration, help_heading = "When")]
     pub(crate) duration: Duration,
     /// How long to run first, checked but not measured
@@ -107,13 +108,28 @@ pub struct Args {
     /// patient/blindlog-bench-<patient>/<record>]
     #[arg(long, help_heading = "What")]
     prefix: Option<String>,
+    /// Use only every Nth patient, from number I on. Runs with different parts can overlap in time
+    #[arg(long, value_name = "I/N", help_heading = "What")]
+    pub(crate) part: Option<Part>,
+    /// Use only the patients of this shard, and only its keepers. It needs pki/shard.key
+    #[arg(long, value_name = "N", requires = "config", help_heading = "What")]
+    pub(crate) shard: Option<u16>,
 
     /// First write N records, as fast as the store takes them
     #[arg(long, value_name = "N", help_heading = "Before and after")]
     pub(crate) load: Option<NonZero<u64>>,
+    /// Keep the load's progress in this file, and go on from there if the file exists
+    #[arg(long, value_name = "FILE", requires = "load", help_heading = "Before and after")]
+    pub(crate) resume: Option<PathBuf>,
     /// First check that the N records of a --load are all there and intact (so delete none between)
     #[arg(long, value_name = "N", help_heading = "Before and after")]
     pub(crate) verify: Option<NonZero<u64>>,
+    /// Verify only about N records, chosen at random
+    #[arg(long, value_name = "N", requires = "verify", help_heading = "Before and after")]
+    pub(crate) sample: Option<NonZero<u64>>,
+    /// First check that there are just the N records of a --load, in all parts and shards together
+    #[arg(long, value_name = "N", help_heading = "Before and after")]
+    pub(crate) count: Option<NonZero<u64>>,
     // Finds a lost write that no timed read happened to meet. Off because it reads every record
     // once more; that time was not measured. Turn it on for any run with faults. See
     // journal/power-loss.md.
@@ -124,7 +140,7 @@ pub struct Args {
     /// Print the report as JSON, with a timeline by the second
     #[arg(long, help_heading = "The generator")]
     pub(crate) json: bool,
-    /// Memory for unanswered requests; past it, new ones count as failed and are not sent
+    /// Memory for unanswered requests; past it, new ones count as failed, or in a load wait
     #[arg(long, value_name = "SIZE", default_value = "1GiB", help_heading = "The generator")]
     pub(crate) memory: ByteSize,
     /// Threads that send requests [default: one for each 12000 a second, at least 4]
@@ -139,10 +155,15 @@ impl Args {
         ensure!(!self.timeout.is_zero(), "--timeout must be more than 0s");
         ensure!(!self.keepalive.is_zero(), "--keepalive must be more than 0s");
         ensure!(
-            !self.duration.is_zero() || self.load.or(self.verify).is_some(),
-            "nothing to do: --duration is 0s, and there is no --load or --verify"
+            !self.duration.is_zero() || self.load.or(self.verify).or(self.count).is_some(),
+            "nothing to do: --duration is 0s, and there is no --load, --verify or --count"
         );
         ensure!(self.watchers <= self.patients(), "there are more --watchers than patients");
+        ensure!(
+            self.part.is_none() && self.shard.is_none()
+                || self.watchers == 0 && !self.mix.has(Kind::Scan),
+            "--watchers and scans need all patients, so leave out --part and --shard"
+        );
         Ok(())
     }
 

@@ -6,13 +6,15 @@
 //! answers (`checker`) and measures them (`tally`). Loading and reading back are `sweep`s, and
 //! `watchers` must hear of each put that was acknowledged.
 //!
-//! It trusts nothing that the store says, but assumes that nobody else writes under its prefix
-//! while it runs. What earlier runs left there is fine.
+//! It trusts nothing that the store says, but assumes that nobody else writes its patients
+//! (`selection`) while it runs. What earlier runs left there is fine.
 
 mod args;
 mod arrivals;
+mod bookmark;
 mod checker;
 mod client;
+mod count;
 mod latency;
 mod mix;
 mod operation;
@@ -21,6 +23,7 @@ mod progress;
 mod record;
 mod referee;
 mod report;
+mod selection;
 mod sweep;
 mod tally;
 mod value_size;
@@ -34,6 +37,7 @@ pub use report::Report;
 
 use checker::Checker;
 use client::Client;
+use selection::Selection;
 use sweep::Sweeper;
 
 /// Runs the benchmark and prints its report. Any wrong answer makes it an error.
@@ -59,6 +63,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 /// Runs the benchmark on threads of its own, blocking the caller's.
 pub fn measure(args: &Args) -> anyhow::Result<Report> {
     args.validate()?;
+    let selection = &Selection::new(args)?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(args.threads())
         .thread_name("bench")
@@ -67,30 +72,32 @@ pub fn measure(args: &Args) -> anyhow::Result<Report> {
     let client = runtime.block_on(Client::connect(args))?;
     let mut checker = Checker::default();
     let mut sweeps = Vec::new();
-    let value_size = args.value_size;
 
     if let Some(records) = args.load {
-        let sweeper = Sweeper { client: &client, checker: &mut checker, value_size };
-        sweeps.push(runtime.block_on(sweep::load(sweeper, records)));
+        let sweeper = Sweeper { client: &client, checker: &mut checker, args, selection };
+        sweeps.push(runtime.block_on(sweep::load(sweeper, records))?);
     }
     if let Some(records) = args.verify {
-        let sweeper = Sweeper { client: &client, checker: &mut checker, value_size };
-        sweeps.push(runtime.block_on(sweep::verify(sweeper, records)));
+        let sweeper = Sweeper { client: &client, checker: &mut checker, args, selection };
+        sweeps.push(runtime.block_on(sweep::verify(sweeper, records))?);
+    }
+    if let Some(records) = args.count {
+        sweeps.push(runtime.block_on(count::count(&client, &mut checker, records)));
     }
     let mut run = None;
     if !args.duration.is_zero() {
-        run = Some(pacer::run(args, runtime.handle(), &client, &mut checker)?);
+        run = Some(pacer::run(args, selection, runtime.handle(), &client, &mut checker)?);
     }
     if args.read_back {
-        let sweeper = Sweeper { client: &client, checker: &mut checker, value_size };
-        sweeps.push(runtime.block_on(sweep::read_back(sweeper, args.load)));
+        let sweeper = Sweeper { client: &client, checker: &mut checker, args, selection };
+        sweeps.push(runtime.block_on(sweep::read_back(sweeper))?);
     }
 
     let findings = checker.finish();
     Ok(Report {
         run,
         sweeps,
-        value_bytes_mean: value_size.bytes_mean(),
+        value_bytes_mean: args.value_size.bytes_mean(),
         wrong_answers: findings.count,
         first_wrong_answers: findings.first,
     })

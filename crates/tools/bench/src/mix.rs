@@ -8,7 +8,7 @@ use rand::Rng;
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
 
-#[derive(Clone, Copy, ValueEnum)]
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
 pub enum Kind {
     Overwrite,
     Insert,
@@ -30,6 +30,10 @@ pub struct Mix {
 }
 
 impl Mix {
+    pub fn has(&self, kind: Kind) -> bool {
+        self.kinds.contains(&kind)
+    }
+
     pub fn draw(&self, rng: &mut impl Rng) -> Kind {
         self.kinds[self.weights.sample(rng)]
     }

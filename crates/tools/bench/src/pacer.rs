@@ -16,6 +16,7 @@ use crate::operation::{Failure, Operation};
 use crate::record::OperationId;
 use crate::referee::{self, Event};
 use crate::report::Run;
+use crate::selection::Selection;
 use crate::tally::{Tally, Timing};
 use crate::watchers::Watchers;
 use crate::workload::{Feedback, Workload};
@@ -29,12 +30,13 @@ const SLEEP_MIN: Duration = Duration::from_micros(250);
 
 pub fn run(
     args: &Args,
+    selection: &Selection,
     runtime: &Handle,
     client: &Arc<Client>,
     checker: &mut Checker,
 ) -> anyhow::Result<Run> {
-    let feedback = Feedback::new(args.hot_keys.get());
-    let workload = Workload::new(args, &feedback)?;
+    let feedback = Feedback::new(args.hot_keys.get(), selection);
+    let workload = Workload::new(args, selection, &feedback)?;
     let watchers = runtime.block_on(Watchers::start(args, client))?;
     let (events, inbox) = sync_channel(EVENTS_MAX);
     let pacer = Pacer { args, runtime, client, workload, events, start: Instant::now() };

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 
+use anyhow::ensure;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use rand_distr::Zipf;
@@ -10,6 +11,7 @@ use crate::Args;
 use crate::mix::{Kind, Mix};
 use crate::operation::{Answer, Operation};
 use crate::record::{Key, RECORDS_PER_PATIENT, patients_for};
+use crate::selection::{Patients, Selection};
 use crate::value_size::ValueSize;
 
 /// Two values of this size fit within etcd's 1.5 MiB a request.
@@ -26,18 +28,24 @@ pub struct Workload<'a> {
     popularity: Popularity,
     next_insert: u64,
     scan_records: u32,
+    selection: &'a Selection,
     feedback: &'a Feedback,
 }
 
 impl<'a> Workload<'a> {
-    pub fn new(args: &Args, feedback: &'a Feedback) -> anyhow::Result<Self> {
+    pub fn new(
+        args: &Args,
+        selection: &'a Selection,
+        feedback: &'a Feedback,
+    ) -> anyhow::Result<Self> {
         let mut rng: SmallRng = rand::make_rng();
         Ok(Self {
             mix: args.mix.clone(),
             value_size: args.value_size,
-            popularity: Popularity::new(args, &mut rng)?,
+            popularity: Popularity::new(args, selection.among(args.patients()), &mut rng)?,
             next_insert: rng.random_range(1 << 62..1 << 63),
             scan_records: args.scan_records.get(),
+            selection,
             feedback,
             rng,
         })
@@ -53,6 +61,9 @@ impl<'a> Workload<'a> {
             Kind::Overwrite => Operation::Put { key, bytes },
             Kind::Insert => {
                 self.next_insert += 1;
+                while !self.selection.contains(Key::nth(self.next_insert).patient) {
+                    self.next_insert += u64::from(RECORDS_PER_PATIENT);
+                }
                 Operation::Put { key: Key::nth(self.next_insert), bytes }
             }
             Kind::Cas => self.feedback.swap(&mut self.rng, bytes),
@@ -69,10 +80,11 @@ impl<'a> Workload<'a> {
             Kind::Read => Operation::Get(key),
             Kind::Patient => Operation::Patient { patient: key.patient },
             Kind::Recent => Operation::Get(self.feedback.recent(&mut self.rng)),
-            Kind::Cold => Operation::Get(Key {
-                patient: self.rng.random_range(0..self.popularity.patients),
-                ..key
-            }),
+            Kind::Cold => {
+                let patients = &self.popularity.patients;
+                let patient = patients.nth(self.rng.random_range(0..patients.count()));
+                Operation::Get(Key { patient, ..key })
+            }
             Kind::Scan => self.scan(),
         }
     }
@@ -81,7 +93,7 @@ impl<'a> Workload<'a> {
     fn scan(&mut self) -> Operation {
         let limit = self.scan_records;
         let patients = 2 * u64::from(limit.div_ceil(RECORDS_PER_PATIENT.into()));
-        let width = (u64::MAX / self.popularity.patients).saturating_mul(patients);
+        let width = (u64::MAX / self.popularity.patients.count()).saturating_mul(patients);
         let from = self.rng.random_range(0..=u64::MAX - width);
         Operation::Scan { from, to: from + width, limit }
     }
@@ -91,7 +103,7 @@ impl<'a> Workload<'a> {
 /// the requests and not with time, so that every rate leaves the same garbage.
 struct Popularity {
     rank: Zipf<f64>,
-    patients: u64,
+    patients: Patients,
     /// The patient of the first rank.
     first: f64,
     /// How far that moves with each request.
@@ -99,13 +111,14 @@ struct Popularity {
 }
 
 impl Popularity {
-    fn new(args: &Args, rng: &mut SmallRng) -> anyhow::Result<Self> {
-        let patients = args.patients();
+    fn new(args: &Args, patients: Patients, rng: &mut SmallRng) -> anyhow::Result<Self> {
+        let count = patients.count();
+        ensure!(count > 0, "this --part or --shard has no patient; use more --records");
         let (ranks, first, step) = match args.hot_set {
-            None => (patients, 0, 0.0),
+            None => (count, 0, 0.0),
             Some(records) => {
                 let requests = args.hot_requests.get() as f64 * f64::from(RECORDS_PER_PATIENT);
-                (patients_for(records), rng.random_range(0..patients), 1.0 / requests)
+                (patients_for(records), rng.random_range(0..count), 1.0 / requests)
             }
         };
         Ok(Self { rank: Zipf::new(ranks as f64, args.skew)?, patients, first: first as f64, step })
@@ -113,29 +126,35 @@ impl Popularity {
 
     fn draw(&mut self, rng: &mut SmallRng) -> u64 {
         self.first += self.step;
-        (self.first as u64 + rng.sample(self.rank) as u64 - 1) % self.patients
+        let rank = rng.sample(self.rank) as u64 - 1;
+        self.patients.nth((self.first as u64 + rank) % self.patients.count())
     }
 }
 
 /// What answers teach the workload. The referee writes it, and the pacer reads it.
 pub struct Feedback {
-    /// The newest revision heard of for each key that compare-and-swap competes for.
+    /// Those whose first key compare-and-swap competes for, from the top down.
+    hot_patients: Vec<u64>,
+    /// The newest revision heard of for each.
     hot_revisions: Vec<AtomicI64>,
     /// Keys whose puts were lately acknowledged, as for `Key::nth`.
     recent: Vec<AtomicU64>,
 }
 
 impl Feedback {
-    pub fn new(hot_keys: usize) -> Self {
+    pub fn new(hot_keys: usize, selection: &Selection) -> Self {
+        let mut selected = (0..=u64::MAX).filter(|&patient| selection.contains(patient));
+        let first = Key { patient: selected.next().expect("it is never empty"), record: 0 };
         Self {
+            hot_patients: selected.rev().take(hot_keys).collect(),
             hot_revisions: (0..hot_keys).map(|_| AtomicI64::new(0)).collect(),
-            recent: (0..RECENT_KEYS).map(|_| AtomicU64::new(0)).collect(),
+            recent: (0..RECENT_KEYS).map(|_| AtomicU64::new(first.index())).collect(),
         }
     }
 
     fn swap(&self, rng: &mut SmallRng, bytes: usize) -> Operation {
         let index = rng.random_range(0..self.hot_revisions.len());
-        let key = Key { patient: u64::MAX - index as u64, record: 0 };
+        let key = Key { patient: self.hot_patients[index], record: 0 };
         Operation::Swap { key, expected: self.hot_revisions[index].load(Relaxed), bytes }
     }
 
@@ -149,7 +168,8 @@ impl Feedback {
                 Some((_, version)) => version.map_or(0, |version| version.written_at),
                 None => answer.revision,
             };
-            self.hot_revisions[(u64::MAX - key.patient) as usize].fetch_max(newest, Relaxed);
+            let index = self.hot_patients.partition_point(|&it| it > key.patient);
+            self.hot_revisions[index].fetch_max(newest, Relaxed);
         } else if let Some(key) = operation.puts().next() {
             self.recent[answer.revision as usize % RECENT_KEYS].store(key.index(), Relaxed);
         }

@@ -185,7 +185,7 @@ fn keepers_are_trusted_and_enough(layout: &Layout, quorums: Quorums, found: &mut
     } else if keepers.len() > KEEPERS_MAX {
         found.push(Violation::TooManyKeepers(keepers.len()));
     } else if keepers.len() > SHARD_KEEPERS_MAX && !crate::is_upgraded(layout.protocol) {
-        found.push(Violation::NeedsUpgrade("a pool of more than 256 keepers"));
+        found.push(Violation::TooManyKeepersBeforeUpgrade(keepers.len()));
     }
     let in_one = layout.shards.iter().map(|it| it.keepers.len()).max().unwrap_or(keepers.len());
     if in_one > SHARD_KEEPERS_MAX {

@@ -43,6 +43,8 @@ pub enum Violation {
     TooFewKeepers { keepers: Vec<String>, crashes: usize },
     #[error("too many keepers: {0}; run at most {KEEPERS_MAX}")]
     TooManyKeepers(usize),
+    #[error("too many keepers: {0}; run `blindlog upgrade` before adding more than 256")]
+    TooManyKeepersBeforeUpgrade(usize),
     #[error("too many keepers in one shard: {0}; list at most {SHARD_KEEPERS_MAX}")]
     TooManyKeepersInAShard(usize),
     #[error(

@@ -43,6 +43,8 @@ struct State {
     remotes: HashMap<String, Arc<Remote>>,
     /// The shards to all of whose keepers there are links.
     routes: HashMap<ShardId, Route>,
+    /// Whether some link is kept only for the calls that wait on it.
+    has_leftovers: bool,
 }
 
 struct Route {
@@ -169,7 +171,7 @@ impl Contacts {
             route.called_at.is_none_or(|at| now - at < IDLE_AFTER)
         });
         state.routes = routes;
-        if state.routes.len() < count {
+        if state.routes.len() < count || state.has_leftovers {
             state.relink(&self.dialer, view);
         }
         state.remotes.values().for_each(|it| visit(it));
@@ -192,11 +194,9 @@ impl State {
     fn relink(&mut self, dialer: &Dialer, view: &View) {
         let routed = BTreeSet::from_iter(self.routes.keys().flat_map(|&it| keepers_of(view, it)));
         routed.iter().for_each(|name| _ = self.link(dialer, name));
-        self.remotes.retain(|name, remote| {
-            self.neighbours.contains(name)
-                || routed.contains(&**name)
-                || Arc::strong_count(remote) > 1
-        });
+        let is_needed = |name: &String| self.neighbours.contains(name) || routed.contains(&**name);
+        self.remotes.retain(|name, remote| is_needed(name) || Arc::strong_count(remote) > 1);
+        self.has_leftovers = !self.remotes.keys().all(is_needed);
     }
 }
 

@@ -35,6 +35,8 @@ pub enum Wrong {
     Disowned(Revision),
     #[error("{0} was loaded, and is missing")]
     Missing(Key),
+    #[error("{loaded} records were loaded, and {found} were counted")]
+    Miscounted { found: u64, loaded: u64 },
     #[error("{0}: its watcher never heard of revision {1}")]
     EventMissing(Key, Revision),
     #[error("{0}: its watcher heard of revision {1} twice, or though it was not written")]

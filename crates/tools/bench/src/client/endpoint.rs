@@ -32,7 +32,10 @@ pub fn from_args(args: &Args) -> anyhow::Result<Vec<Endpoint>> {
         let [ca, certificate, key] =
             ["ca.pem", "client.pem", "client-key.pem"].map(|name| cluster.pki_dir().join(name));
         let tls = connector(&ca, Some((&certificate, &key)))?;
-        let addresses = cluster.keepers().filter_map(|keeper| keeper.client.as_deref());
+        let shard = args.shard.and_then(|it| cluster.shards().get(usize::from(it)));
+        let keepers =
+            cluster.keepers().filter(|it| shard.is_none_or(|shard| shard.lists(&it.name)));
+        let addresses = keepers.filter_map(|keeper| keeper.client.as_deref());
         return addresses.map(|text| Endpoint::parse(text, Some(tls.clone()))).collect();
     }
     let identity = args.cert.as_deref().zip(args.key.as_deref());

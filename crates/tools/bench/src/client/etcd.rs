@@ -43,6 +43,20 @@ pub async fn is_level(connection: &Connection, prefix: &str, patient: u64) -> bo
     connection.call::<RangeResponse>(RANGE, None, request).await.is_ok()
 }
 
+/// Serializable, since no other range may span shards.
+pub async fn count(
+    connection: &Connection,
+    prefix: &str,
+    from: u64,
+    to: Option<u64>,
+) -> Result<u64, call::Error> {
+    let end = to.map_or("g".to_owned(), |to| format!("{to:016x}"));
+    let (key, range_end) = (format!("{prefix}{from:016x}").into(), format!("{prefix}{end}").into());
+    let request =
+        RangeRequest { key, range_end, count_only: true, serializable: true, ..Default::default() };
+    Ok(connection.call::<RangeResponse>(RANGE, None, request).await?.count as u64)
+}
+
 pub struct Exchange<'a> {
     pub connection: &'a Connection,
     pub prefix: &'a str,

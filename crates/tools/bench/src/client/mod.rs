@@ -46,6 +46,15 @@ impl Client {
         timeout(self.timeout, etcd::is_level(connection, &self.prefix, patient)).await == Ok(true)
     }
 
+    /// How many records the patients at positions `from..to` have.
+    pub async fn count(&self, turn: u64, from: u64, to: Option<u64>) -> Result<u64, Failure> {
+        let count =
+            async { etcd::count(&*self.pool.connection(turn).await, &self.prefix, from, to).await };
+        Ok(timeout(self.timeout, count)
+            .await
+            .map_err(|_| Failure::Unknown("timed out".into()))??)
+    }
+
     pub async fn perform(&self, id: OperationId, operation: Operation) -> Outcome {
         let deadline = Instant::now() + self.timeout;
         let connection = timeout_at(deadline, self.pool.connection(id))

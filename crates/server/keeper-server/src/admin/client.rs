@@ -8,6 +8,7 @@ use config::{Cluster, Node};
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
+use itertools::Itertools;
 use membership::{Configuration, Proposal, Refusal};
 use net::Sighting;
 use paxos::ShardId;
@@ -18,6 +19,9 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{Error, Issued, Request, Voucher};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// So many keepers are asked for the configuration at once, and twice as many after each interval.
+const FIRST_ASKED: u32 = 6;
+const ASKING_INTERVAL: Duration = Duration::from_millis(250);
 /// Certificates are issued and revoked while keepers are down, so a silent one is not waited for.
 const SILENCE_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -162,7 +166,16 @@ async fn find_keeper(file: &Cluster, deadline: Instant) -> Result<(&Node, Config
             answer => return (keeper, answer),
         }
     };
-    let mut answers = FuturesUnordered::from_iter(file.keepers().map(keep_asking));
+    // The keepers of shard 0 come first. Any other has to dial those.
+    let is_remote = |it: &&Node| !file.shard(crate::CONFIGURATION_SHARD).lists(&it.name);
+    let in_turn =
+        file.keepers().sorted_by_key(is_remote).zip(0u32..).map(async |(keeper, place)| {
+            if let Some(doublings) = (place / FIRST_ASKED).checked_ilog2() {
+                sleep(ASKING_INTERVAL * (doublings + 1)).await;
+            }
+            keep_asking(keeper).await
+        });
+    let mut answers = FuturesUnordered::from_iter(in_turn);
     let mut causes = Vec::new();
     while let Some((keeper, answer)) = answers.next().await {
         match answer {

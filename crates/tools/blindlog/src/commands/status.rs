@@ -18,6 +18,9 @@ use crate::health::report::{NodeReport, Report, ShardReport};
 use crate::health::survey::{State, Survey};
 use crate::output::{counted, say, table};
 
+/// As on the status page.
+const LISTED_NODES_MAX: usize = 50;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The cluster's cluster.toml. Nodes are asked with the client certificate in pki/ beside it
@@ -26,6 +29,9 @@ pub struct Args {
     /// Print JSON, with all that each node reports
     #[arg(long)]
     json: bool,
+    /// List every node and shard. Beyond 50 nodes, those that are healthy are otherwise only counted
+    #[arg(long)]
+    all: bool,
 }
 
 /// How the local file compares with the committed configuration.
@@ -55,13 +61,13 @@ pub async fn run(args: Args) -> Result<()> {
             );
         }
         if !returned.is_empty() {
-            return show(&census, Some(FileState::Edited), args.json);
+            return show(&census, Some(FileState::Edited), &args);
         }
     }
     let Some(committed) = census.last_committed().await else {
-        return show(&census, None, args.json);
+        return show(&census, None, &args);
     };
-    let (version, config) = (committed.version, args.config);
+    let (version, config) = (committed.version, &args.config);
     for keeper in census.of_role(Role::Keeper) {
         let Node { name, generation, .. } = &keeper.node;
         let known = committed.node(name).map(|it| it.generation).max(Some(*generation));
@@ -75,21 +81,21 @@ pub async fn run(args: Args) -> Result<()> {
     if version > cluster.version {
         if census.has_new_keepers(&committed) {
             eprintln!("{config:?} has new keepers; run `blindlog fetch`, and then `apply`.");
-            return show(&census, Some(FileState::Behind), args.json);
+            return show(&census, Some(FileState::Behind), &args);
         }
         eprintln!("Going by version {version}; `blindlog fetch` brings {config:?} up to date.");
-        return show(&Census::take(&committed).await, Some(FileState::Behind), args.json);
+        return show(&Census::take(&committed).await, Some(FileState::Behind), &args);
     }
     // A keeper that is behind cannot say what the file's version holds.
     if version < cluster.version {
-        return show(&census, None, args.json);
+        return show(&census, None, &args);
     }
     let is_edited = config::with_version(cluster.text(), version) != committed.text();
     if is_edited {
         eprintln!("{config:?} has edits that are not committed; `blindlog apply` commits them.");
     }
     let file = if is_edited { FileState::Edited } else { FileState::Current };
-    show(&census.against(&committed), Some(file), args.json)
+    show(&census.against(&committed), Some(file), &args)
 }
 
 /// The file as it was before those uncommitted replacements whose new keepers do not answer.
@@ -103,21 +109,36 @@ fn without_silent_successors(census: &Census) -> Option<Cluster> {
     has_any.then(|| file.parse().ok())?
 }
 
-fn show(census: &Census, file: Option<FileState>, as_json: bool) -> Result<()> {
+fn show(census: &Census, file: Option<FileState>, args: &Args) -> Result<()> {
     let (overview, report) = (Overview::of(census), Report::of(census));
-    if as_json {
+    if args.json {
         say(format!("{:#}", to_json(census, &report, file)));
         return Ok(());
     }
+    let lists_all = args.all || census.answers.len() <= LISTED_NODES_MAX;
     let nodes = report.nodes.iter().chain(&report.leaving).zip(&census.answers);
-    let rows = nodes.map(|(node, answer)| node_row(&overview, node, answer));
-    say(table(["NODE", "ZONE", "STATE", "SLOTS BEHIND", "LOG", "RELEASE", ""], rows));
+    let (listed, healthy): (Vec<_>, Vec<_>) =
+        nodes.partition(|(node, _)| lists_all || !node.is_healthy());
+    if !listed.is_empty() {
+        let rows = listed.into_iter().map(|(node, answer)| node_row(&overview, node, answer));
+        say(table(["NODE", "ZONE", "STATE", "SLOTS BEHIND", "LOG", "RELEASE", ""], rows));
+    }
+    if !healthy.is_empty() {
+        say(sum_up_nodes(&Vec::from_iter(healthy.into_iter().map(|(node, _)| node))));
+    }
     if report.shards.len() > 1 {
-        let rows = overview.shards.iter().zip(&report.shards).map(shard_row);
-        say(format!(
-            "\n{}",
-            table(["SHARD", "LEADER", "SLOTS", "RECORDS", "HISTORY", "SPARE", ""], rows)
-        ));
+        let shards = overview.shards.iter().zip(&report.shards);
+        let (listed, healthy): (Vec<_>, Vec<_>) =
+            shards.partition(|(_, shard)| lists_all || !shard.is_healthy());
+        if !listed.is_empty() {
+            let titles = ["SHARD", "LEADER", "SLOTS", "RECORDS", "HISTORY", "SPARE", ""];
+            say(format!("\n{}", table(titles, listed.into_iter().map(shard_row))));
+        }
+        if !healthy.is_empty() {
+            let bytes = healthy.iter().filter_map(|(it, _)| Some(it.leader()?.1.live_bytes)).sum();
+            let shards = counted(healthy.len(), "shard");
+            say(format!("\nHealthy: {shards}, with {} of records.", ByteSize(bytes)));
+        }
     } else {
         if let Some(history) = &report.shards[0].history {
             say(format!("\nHistory reaches back {}.", history::describe(history)));
@@ -145,6 +166,17 @@ fn show(census: &Census, file: Option<FileState>, as_json: bool) -> Result<()> {
         ));
     }
     Ok(())
+}
+
+fn sum_up_nodes(nodes: &[&NodeReport]) -> String {
+    let count = |role| nodes.iter().filter(|it| it.role == role).count();
+    let releases = BTreeSet::from_iter(nodes.iter().filter_map(|it| it.release.as_deref()));
+    format!(
+        "Healthy: {} and {}, of release {}. `--all` lists them.",
+        counted(count(Role::Keeper), "keeper"),
+        counted(count(Role::Acceptor), "acceptor"),
+        Vec::from_iter(releases).join(" and ")
+    )
 }
 
 fn to_json(census: &Census, report: &Report, file: Option<FileState>) -> Value {

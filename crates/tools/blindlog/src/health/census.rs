@@ -11,11 +11,17 @@ use net::pki;
 use paxos::{AcceptorId, Member, Membership, ShardId};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tokio::sync::Semaphore;
 
 use crate::health::survey::Survey;
 
 /// For each of a call's three round trips.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// One core shakes hands with so many in a small part of that time. With hundreds at once, it would
+/// take its own delay for their silence.
+const CALLS_AT_ONCE: usize = 64;
+/// After this long a call no longer counts among those, so silent nodes hold up the others little.
+const PLACE_TIME: Duration = Duration::from_millis(250);
 /// More than any `ca.pem` should hold, even a company's.
 const AUTHORITIES_MAX: usize = 256;
 
@@ -68,7 +74,8 @@ impl<'a> Census<'a> {
     where
         Asking: Future<Output = net::Result<Value>>,
     {
-        let ask = |node: Node| net::unless_silent(ANSWER_TIMEOUT, ask(node));
+        let places = Semaphore::new(CALLS_AT_ONCE);
+        let ask = |node: Node| in_turn(&places, ask(node));
         let mut census =
             Self::of(cluster, join_all(cluster.nodes().to_vec().into_iter().map(&ask)).await);
         let unlisted = &mut census.answers[cluster.nodes().len()..];
@@ -243,8 +250,9 @@ impl Answer {
 /// The latest generation of `keeper` that acceptors obey, committed or not. So many share numbers
 /// must have reached it that one of them is honest: in a pool, a provider has many machines.
 pub async fn generation_known_to_acceptors(cluster: &Cluster, keeper: &str) -> Option<u32> {
+    let places = &Semaphore::new(CALLS_AT_ONCE);
     let ask = async |node: &Node| {
-        let said = net::unless_silent(ANSWER_TIMEOUT, net::ask_status(cluster, node)).await.ok()?;
+        let said = in_turn(places, net::ask_status(cluster, node)).await.ok()?;
         Some((u32::try_from(said["keeper_generations"][keeper].as_u64()?).ok()?, node.share?))
     };
     let acceptors = cluster.nodes().iter().filter(|it| it.role == Role::Acceptor);
@@ -255,6 +263,20 @@ pub async fn generation_known_to_acceptors(cluster: &Cluster, keeper: &str) -> O
         numbers.insert(number);
         (numbers.len() > cluster.quorums().losses_tolerated()).then_some(generation)
     })
+}
+
+/// Begins `call` once there is a place for it, and only then begins to count its silence.
+async fn in_turn<T>(
+    places: &Semaphore,
+    call: impl Future<Output = net::Result<T>>,
+) -> net::Result<T> {
+    let place = places.acquire().await;
+    let mut call = std::pin::pin!(net::unless_silent(ANSWER_TIMEOUT, call));
+    if let Ok(answer) = tokio::time::timeout(PLACE_TIME, &mut call).await {
+        return answer;
+    }
+    drop(place);
+    call.await
 }
 
 fn checked(cluster: &Cluster, role: Role, said: net::Result<Value>) -> net::Result<Value> {

@@ -119,6 +119,10 @@ impl Report {
 }
 
 impl NodeReport {
+    pub fn is_healthy(&self) -> bool {
+        is_sound(self.state) && self.warnings.is_empty()
+    }
+
     fn of(overview: &Overview, answer: &Answer) -> Self {
         let places = Vec::from_iter(overview.places_of(&answer.node));
         let behind = places
@@ -176,6 +180,14 @@ impl NodeReport {
 }
 
 impl ShardReport {
+    /// Whether there is nothing to say about it.
+    pub fn is_healthy(&self) -> bool {
+        self.serving
+            && self.refusing.is_none()
+            && self.under_way().next().is_none()
+            && self.nodes.iter().all(|it| is_sound(it.state))
+    }
+
     /// All that its leader is working on besides clients' requests.
     pub fn under_way(&self) -> impl Iterator<Item = String> {
         [&self.moves, &self.site_key_change, &self.pass].into_iter().flatten().cloned()
@@ -259,6 +271,10 @@ impl Progress {
         }
         text
     }
+}
+
+fn is_sound(state: State) -> bool {
+    !matches!(state, State::Down | State::CatchingUp)
 }
 
 fn silence(error: &net::Error, places: &[Place]) -> String {

@@ -81,7 +81,10 @@ impl Monitor {
         match path {
             "/health" => verdict("alive\n", self.pulse.fault(&self.identity)),
             "/ready" => verdict("ready\n", self.unreadiness().await),
-            "/metrics" => reply(StatusCode::OK, prometheus::TEXT_FORMAT, self.metrics().await),
+            "/metrics" | "/metrics/own" => {
+                let with_survey = path == "/metrics";
+                reply(StatusCode::OK, prometheus::TEXT_FORMAT, self.metrics(with_survey).await)
+            }
             "/status.json" if is_keeper => {
                 let picture = serde_json::to_string(&*self.picture().await);
                 reply(StatusCode::OK, "application/json", picture.expect("all keys are strings"))
@@ -123,12 +126,14 @@ impl Monitor {
         self.own_shards::<Value>().values().any(|it| it["history"]["is_loading"] == true)
     }
 
-    async fn metrics(self: &Arc<Self>) -> String {
+    async fn metrics(self: &Arc<Self>, with_survey: bool) -> String {
         let mut gauges = gauges::Gauges::of_node(&self.identity);
         match self.identity.node().role {
             Role::Acceptor => gauges.add_acceptor(&self.held_shards()),
             Role::Keeper => {
-                gauges.add_survey(&self.picture().await.report);
+                if with_survey {
+                    gauges.add_survey(&self.picture().await.report);
+                }
                 gauges.add_keeper(&self.own_shards());
             }
         }

@@ -8,9 +8,12 @@ const POLL_MS = 1000;
 const PATIENCE_MS = 4000;
 // With more nodes than this, one that is well gets a single line.
 const CROWD = 20;
+// With more than this, the nodes and shards that are well are only counted. `blindlog status` does the same.
+const LISTED_MAX = 50;
 
 const find = (selector) => document.querySelector(selector);
 const counted = (count, noun) => `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
+const isSound = ({ state }) => state !== "down" && state !== "catching-up";
 const titled = (title, made) => Object.assign(made, { title });
 
 let shownAt = null;
@@ -53,7 +56,7 @@ function show(survey) {
   find("main").hidden = false;
   find("#zones").className = nodes.length > CROWD ? "crowded" : "";
   find("#zones").replaceChildren(...zones.map((zone) => zoneCard(zone, survey)));
-  showShards(shards);
+  showShards(shards, nodes.length > LISTED_MAX);
   drawCharts(survey);
   showStages(survey);
   shownAt = new Date();
@@ -61,7 +64,11 @@ function show(survey) {
 
 function zoneCard(zone, survey) {
   const trust = zone.trusted ? "trusted" : "untrusted";
-  const rows = survey.nodes.filter((node) => node.zone === zone.name).map((node) => nodeRow(node, survey));
+  const nodes = survey.nodes.filter((node) => node.zone === zone.name);
+  const listed = nodes.filter((node) => survey.nodes.length <= LISTED_MAX || !isSound(node) || node.warnings.length);
+  const rows = listed.map((node) => nodeRow(node, survey));
+  const others = nodes.length - listed.length;
+  if (others) rows.push(element("li", "voting", element("div", "", element("i", "voting"), counted(others, "healthy node"))));
   return element("article", trust, element("h2", "", zone.name, element("small", "", trust)), element("ul", "", ...rows));
 }
 
@@ -83,14 +90,16 @@ function nodeRow(node, { nodes, shards }) {
   ));
 }
 
-function showShards(shards) {
+function showShards(shards, isSummed) {
   find("#shards").hidden = shards.length < 2;
   const waiting = Map.groupBy(shards.filter((shard) => !shard.serving), (shard) =>
     shard.refusing ? `refusing writes: ${shard.refusing}` : `waiting for ${shard.waiting_for}`);
   find("#shards ul").replaceChildren(...[...waiting].map(([what, group]) =>
     element("li", "", `${group.map((shard) => shard.id).join(", ")}: ${what}`)));
-  find("#shards ol").replaceChildren(...shards.map((shard) => {
-    const isWhole = shard.nodes.every(({ state }) => state !== "down" && state !== "catching-up");
+  const listed = shards.filter((shard) => !isSummed || !shard.serving || shard.moving || !shard.nodes.every(isSound));
+  const others = shards.length - listed.length;
+  find("#shards ol").replaceChildren(...listed.map((shard) => {
+    const isWhole = shard.nodes.every(isSound);
     const members = shard.nodes.map(({ name, state }) => titled(`${name}: ${state}`, element("i", state)));
     return element("li", !shard.serving ? "bad" : isWhole ? "good" : "warn",
       element("div", "", `${shard.id}`, element("small", "", shard.leader ?? "no leader")),
@@ -98,6 +107,7 @@ function showShards(shards) {
       shard.moving && titled(shard.moves, element("small", "", `moving off ${shard.moving.from}`)),
     );
   }));
+  if (others) find("#shards ol").append(element("li", "good", element("div", "", counted(others, "healthy shard"))));
 }
 
 function size(bytes) {

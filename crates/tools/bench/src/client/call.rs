@@ -34,6 +34,8 @@ pub struct Connection {
     pub sender: SendRequest<Bytes>,
     /// Changes whenever the pool takes its endpoint for dead.
     pub deaths: watch::Receiver<()>,
+    /// Set once it takes no new calls. Those under way, such as a watch, may keep it open for ever.
+    pub is_spent: watch::Sender<bool>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -64,7 +66,10 @@ impl Connection {
             error.is_go_away() && error.is_remote() && error.reason() == Some(h2::Reason::NO_ERROR)
         };
         let (head, mut download) = match response.await {
-            Err(error) if was_turned_away(&error) => return Err(Error::TurnedAway),
+            Err(error) if was_turned_away(&error) => {
+                self.is_spent.send_replace(true);
+                return Err(Error::TurnedAway);
+            }
             response => response?.into_parts(),
         };
         let mut body = BytesMut::new();
@@ -110,7 +115,10 @@ impl Connection {
             head.headers_mut().insert("blindlog-request-id", id);
         }
         let (response, mut upload) =
-            self.sender.clone().send_request(head, false).map_err(Error::NotSent)?;
+            self.sender.clone().send_request(head, false).map_err(|error| {
+                self.is_spent.send_replace(true);
+                Error::NotSent(error)
+            })?;
         // This fails if the server has answered already; the response then says why.
         let _ = upload.send_data(frame(request), is_last);
         Ok((response, upload))

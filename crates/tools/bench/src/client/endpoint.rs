@@ -78,10 +78,8 @@ impl Endpoint {
             .await?;
         // If the connection fails, each call on it is told why.
         let task = tokio::spawn(async { drop(driver.await) });
-        Ok((
-            Connection { origin: self.origin.clone(), sender, deaths: self.deaths.subscribe() },
-            task,
-        ))
+        let (deaths, is_spent) = (self.deaths.subscribe(), watch::Sender::new(false));
+        Ok((Connection { origin: self.origin.clone(), sender, deaths, is_spent }, task))
     }
 }
 

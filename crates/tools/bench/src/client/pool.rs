@@ -1,7 +1,8 @@
 //! Keeps the connections spread over the endpoints that answer.
 //!
 //! Each connection has a home. It moves when its home dies or freezes, and returns when its home
-//! answers again. Requests already sent stay where they are, to be answered or to time out.
+//! answers again. One that its server asks to make way is replaced at once. Requests already sent
+//! stay where they are, to be answered or to time out.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -110,8 +111,12 @@ impl Endpoints {
                 let Some(index) = place else { return std::future::pending().await };
                 match self.all[index].dial().await {
                     Ok((connection, task)) => {
+                        let mut is_spent = connection.is_spent.subscribe();
                         seat.send_replace(Some(Arc::new(connection)));
-                        let _ = task.await;
+                        tokio::select! {
+                            _ = task => {}
+                            _ = is_spent.wait_for(|&is| is) => {}
+                        }
                         seat.send_replace(None);
                     }
                     Err(_) => {

@@ -29,6 +29,10 @@ impl Server {
     }
 
     fn start_at(store: &Store, listener: TcpListener) -> Self {
+        Self::built_by(tonic::transport::Server::builder(), store, listener)
+    }
+
+    fn built_by(builder: tonic::transport::Server, store: &Store, listener: TcpListener) -> Self {
         let address = listener.local_addr().unwrap();
         listener.set_nonblocking(true).unwrap();
         let routes =
@@ -41,7 +45,7 @@ impl Server {
         runtime.spawn(async {
             let incoming = TcpIncoming::from(tokio::net::TcpListener::from_std(listener).unwrap());
             let incoming = incoming.with_nodelay(Some(true));
-            tonic::transport::Server::builder().serve_with_incoming(routes, incoming).await
+            builder.serve_with_incoming(routes, incoming).await
         });
         Self { address, _runtime: runtime }
     }
@@ -138,6 +142,61 @@ fn a_later_run_verifies_a_load() {
 
     store.state.lock().unwrap().rows.pop_last();
     assert_caught(&run("--verify=2000"), "was loaded, and is missing");
+}
+
+#[test]
+fn parts_add_up_to_the_load_and_can_run_at_once() {
+    let store = Store::default();
+    let server = Server::start(&store);
+    let addresses = &[server.address];
+    let run = |options: &str| measure(addresses, &format!("--duration=0s {options}"));
+    assert_eq!(run("--load=3000 --part=0/3").sweeps[0].records, 1000);
+    assert_caught(&run("--count=3000"), "and 1000 were counted");
+    run("--load=3000 --part=1/3");
+    run("--load=3000 --part=2/3");
+    let whole = run("--verify=3000 --sample=500 --count=3000");
+    assert_eq!((whole.sweeps[0].records, whole.sweeps[1].records), (500, 3000));
+    assert_eq!(whole.wrong_answers, 0);
+    // So many are counted in several slices.
+    assert_eq!(run("--count=1000000").sweeps[0].records, 3000);
+
+    let options = "--mix=overwrite,insert,cas,delete,recent,cold --read-back";
+    thread::scope(|scope| {
+        for part in 0..3 {
+            scope.spawn(move || {
+                let report = measure(addresses, &format!("{options} --part={part}/3"));
+                assert_eq!(report.first_wrong_answers, [""; 0]);
+            });
+        }
+    });
+}
+
+#[test]
+fn a_load_goes_on_from_its_bookmark() {
+    let (server, folder) = (Server::start(&Store::default()), tempfile::tempdir().unwrap());
+    let path = folder.path().join("bookmark");
+    let load = |records: u32| {
+        let options = format!("--duration=0s --load={records} --resume={}", path.display());
+        bench::measure(&args(&[server.address], &options)).map(|it| it.sweeps[0].records)
+    };
+    assert_eq!([load(2000).unwrap(), load(2000).unwrap()], [2000, 0]);
+    let text = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, text.replace(r#""done":200"#, r#""done":150"#)).unwrap();
+    assert_eq!(load(2000).unwrap(), 500);
+    assert!(load(3000).unwrap_err().to_string().contains("is of another load"));
+}
+
+/// A keeper does this in an overload. The watches keep the old connections open.
+#[test]
+fn a_connection_that_is_asked_to_make_way_is_replaced() {
+    let builder = tonic::transport::Server::builder().max_connection_age(Duration::from_secs(1));
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let server = Server::built_by(builder, &Store::default(), listener);
+    let options = "--mix=overwrite --duration=3s --watchers=5 --connections=2 --read-back";
+    let report = measure(&[server.address], options);
+    assert_eq!((report.sweeps[0].unanswered, report.wrong_answers), (0, 0));
+    let writes = report.run.unwrap().writes;
+    assert!(writes.failed < writes.requests / 2);
 }
 
 /// A closed loop would have sent six requests into the stall, and shown it at p99.9 at best.

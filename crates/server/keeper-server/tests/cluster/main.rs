@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use config::Cluster;
 use keeper::State;
-use keeper_server::{Outdated, admin};
+use keeper_server::{Host, Outdated, admin};
 use membership::Refusal;
 use paxos::{ShardId, Signer};
 use rig::{Node, PATIENCE, Rig, eventually};
@@ -88,6 +88,39 @@ fn a_keeper_joins_without_new_acceptors_and_the_one_that_leaves_erases_the_shard
     assert_eq!([leaver.add(0, "b"), rig.node("keeper-a3").add(1, "c")], [2, 1]);
     rig.lose(&["keeper-a1", "keeper-a2", "keeper-b1"]);
     assert_eq!(rig.node("keeper-a3").add(0, "d"), 3);
+}
+
+#[test]
+fn a_keeper_that_is_no_neighbour_of_a_shard_follows_its_failover_and_hears_of_changes() {
+    let mut rig = Rig::with_more_keepers(9, 4, |runtime, file, name| {
+        runtime.block_on(keeper_server::start(file, name, |_| Set)).unwrap()
+    });
+    let (shard, file) = (ShardId(1), rig.file.clone());
+    let (members, names) = (&file.shard(shard).keepers, || file.keepers().map(|it| &*it.name));
+    assert_eq!(rig.node(&members[0]).add(1, "a"), 1);
+    eventually(|| names().all(|it| rig.node(it).host().is_ready()));
+    let knows_no_leader = |host: &Host| host.is_distant(shard) && host.ballot(shard) == 0;
+    let distant = names().find(|it| knows_no_leader(rig.node(it).host())).unwrap();
+    assert_eq!(rig.node(distant).add(1, "b"), 2);
+    eventually(|| !knows_no_leader(rig.node(distant).host()));
+
+    let leads = |name: &&String| {
+        rig.node(name).host().keeper(shard).is_some_and(|it| it.status().state == State::Leader)
+    };
+    let mut leader = None;
+    eventually(|| {
+        leader = members.iter().find(leads);
+        leader.is_some()
+    });
+    let leader = leader.unwrap();
+    rig.lose(&[leader]);
+    assert_eq!(rig.node(distant).add(1, "c"), 3);
+
+    rig.commit(&[("[[shard]]  # 0", "# news\n[[shard]]  # 0")]);
+    for name in names().filter(|it| it != leader) {
+        let identity = rig.node(name).host().identity();
+        eventually(|| identity.view().directory().version() == Some(rig.file.version));
+    }
 }
 
 /// TA4.

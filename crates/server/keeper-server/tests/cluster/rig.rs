@@ -39,12 +39,24 @@ pub struct Node {
 
 impl Rig {
     pub fn start(shards: usize, start_keeper: StartKeeper) -> Self {
+        Self::with_more_keepers(0, shards, start_keeper)
+    }
+
+    pub fn with_more_keepers(more: usize, shards: usize, start_keeper: StartKeeper) -> Self {
         // A loopback address of its own keeps each test clear of all others, in any process.
         static MADE: AtomicU32 = AtomicU32::new(0);
         let unique = (std::process::id() << 4 | MADE.fetch_add(1, Ordering::Relaxed)) % 0x3f_0000;
         let host = Ipv4Addr::from(0x7f80_0000 + unique).to_string();
         let (id, sharing) = (ClusterId(rand::random()), Sharing::Ssms);
-        let text = DevCluster { id, base_port: 20500, sharing, wan: false }.to_toml();
+        let mut text = DevCluster { id, base_port: 20500, sharing, wan: false }.to_toml();
+        for n in 0..more {
+            let (zone, port) = (["site-a", "site-a", "site-b"][n % 3], 20700 + 2 * n);
+            text += &format!(
+                "\n[[node]]\nname = 'keeper-{n}'\nrole = 'keeper'\nzone = '{zone}'\nmachine = 'm{n}'\n\
+                 address = '127.0.0.1:{port}'\nclient = '127.0.0.1:{}'\n",
+                port + 1
+            );
+        }
         let text = config::with_shards(&text.replace("127.0.0.1", &host), shards).unwrap();
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("cluster.toml");

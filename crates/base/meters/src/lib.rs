@@ -11,7 +11,7 @@ mod traffic;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use prometheus::{Histogram, HistogramVec, IntCounter, IntCounterVec, IntGauge, IntGaugeVec};
 use prometheus::{register_histogram_vec, register_int_counter};
@@ -49,6 +49,11 @@ pub static UNRECORDED_CALLS: LazyLock<IntCounter> = LazyLock::new(|| {
     let help =
         "Calls that the audit trail only counts, because the log took none of it for too long.";
     register_int_counter!("blindlog_unrecorded_calls_total", help).expect(UNIQUE)
+});
+
+static STALE_READS: LazyLock<IntCounter> = LazyLock::new(|| {
+    let help = "Reads that this keeper has answered though no leader could confirm them.";
+    register_int_counter!("blindlog_stale_reads_total", help).expect(UNIQUE)
 });
 
 pub static AUDIT_UNBROKEN_SINCE: LazyLock<IntGauge> = LazyLock::new(|| {
@@ -195,6 +200,7 @@ pub struct Request {
     route: Option<(u16, Kind)>,
     outcome: Outcome,
     is_taken: bool,
+    staleness: Option<Duration>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -225,6 +231,7 @@ impl Request {
             route: None,
             outcome: Outcome::Abandoned,
             is_taken: false,
+            staleness: None,
         }
     }
 
@@ -238,7 +245,17 @@ impl Request {
         self.route = Some((shard, kind));
     }
 
-    pub fn elapsed(&self) -> std::time::Duration {
+    /// Says that its answer may be out of date by so much.
+    pub fn note_stale(&mut self, age: Duration) {
+        STALE_READS.inc();
+        self.staleness = Some(age);
+    }
+
+    pub fn staleness(&self) -> Option<Duration> {
+        self.staleness
+    }
+
+    pub fn elapsed(&self) -> Duration {
         self.began.elapsed()
     }
 

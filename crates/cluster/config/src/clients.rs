@@ -34,6 +34,8 @@ pub struct Client {
     pub admin: bool,
     /// To search, follow and verify the audit trail, which `admin` may too.
     pub(crate) audit: Option<bool>,
+    /// In an outage, its `serializable` reads are answered from what the keeper has.
+    pub(crate) stale_reads: Option<bool>,
 }
 
 /// All keys that begin with one of some prefixes.
@@ -110,7 +112,19 @@ impl Client {
     pub(crate) fn administrator_alone() -> Vec<Self> {
         let all = Prefixes::from(vec![Prefix::Plain(String::new())]);
         let (name, put) = (ADMINISTRATOR.into(), Prefixes::default());
-        vec![Self { name, read: all.clone(), write: all, put, admin: true, audit: None }]
+        vec![Self {
+            name,
+            read: all.clone(),
+            write: all,
+            put,
+            admin: true,
+            audit: None,
+            stale_reads: None,
+        }]
+    }
+
+    pub fn may_read_stale(&self) -> bool {
+        self.stale_reads == Some(true)
     }
 
     pub fn may_audit(&self) -> bool {

@@ -38,6 +38,7 @@ pub struct Cluster {
     pub(crate) public_key: Option<PublicKey>,
     pub(crate) founders: Option<FoundersSignature>,
     clients: BTreeMap<String, Client>,
+    former_stale_reads: bool,
     inherited_slots: Vec<Slot>,
     slips: Vec<Violation>,
     quorums: Quorums,
@@ -125,6 +126,7 @@ impl Cluster {
                 spread: layout.spread,
             },
             tuning: layout.tuning,
+            former_stale_reads: layout.former_stale_reads == Some(true),
             inherited_slots: layout.inherited_slots,
             shared_names: layout.shared_names.into_iter().map(|it| it.0).collect(),
             slips,
@@ -144,6 +146,11 @@ impl Cluster {
 
     pub fn quorums(&self) -> Quorums {
         self.quorums
+    }
+
+    pub fn stale_readers(&self) -> paxos::stale::Readers {
+        let present = self.clients.values().any(Client::may_read_stale);
+        paxos::stale::Readers { present, former: self.former_stale_reads }
     }
 
     /// The rules that it breaks, and is excused from because it is of an earlier format.

@@ -55,6 +55,8 @@ pub struct Layout {
     /// `dev` writes it. Nodes at one host may then name one bucket, as if each had its own.
     #[serde(default)]
     pub pretend_buckets: bool,
+    /// Commands write it when the last client loses `stale_reads`, and remove it once every keeper knows.
+    pub former_stale_reads: Option<bool>,
     pub quorums: QuorumSizes,
     #[serde(rename = "zone")]
     pub zones: Vec<Zone>,

@@ -50,7 +50,8 @@ fn in_tuning(old: &Tuning, new: &Tuning, role: Role) -> Vec<(&'static str, bool)
     let quota = |it: &Tuning| it.quota_bytes.unwrap_or(u64::MAX);
     restart_if! {
         history_age | history_bytes | audit_age | audit_bytes
-            | txn_operations_max | txn_bytes_max | hot_bytes | confirm_reads => false,
+            | txn_operations_max | txn_bytes_max | hot_bytes | confirm_reads
+            | stale_reads_age | slow_request => false,
         quota_bytes => quota(new) < quota(old),
         election_timeout | reserve_bytes | segment_bytes
             | scrub_time | scrub_bytes_per_second => true,

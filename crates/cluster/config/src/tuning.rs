@@ -52,6 +52,12 @@ pub struct Tuning {
     pub request_timeout: Duration,
     /// Keepers, unless it is set.
     pub confirm_reads: Option<ConfirmReads>,
+    /// The most by which a stale read may be out of date.
+    #[serde(deserialize_with = "units::some_duration")]
+    pub stale_reads_age: Option<Duration>,
+    /// A request that takes longer gets a line in the log.
+    #[serde(deserialize_with = "units::some_duration")]
+    pub slow_request: Option<Duration>,
     // Higher limits let a patient's bundle be one transaction. They are etcd's unless set, so that
     // a cluster from an earlier release refuses what it always did. `init` sets the highest. See
     // journal/whole-bundles.md.
@@ -172,6 +178,8 @@ impl Default for Tuning {
             election_timeout: Duration::from_millis(700),
             request_timeout: Duration::from_secs(5),
             confirm_reads: None,
+            stale_reads_age: None,
+            slow_request: None,
             txn_operations_max: TxnLimits::ETCD.operations,
             txn_bytes_max: TxnLimits::ETCD.bytes,
             batch_interval: Duration::from_millis(3),
@@ -209,6 +217,14 @@ impl Default for Tuning {
 impl Tuning {
     pub fn txn_limits(&self) -> TxnLimits {
         TxnLimits { operations: self.txn_operations_max, bytes: self.txn_bytes_max }
+    }
+
+    pub fn stale_reads_age(&self) -> Duration {
+        self.stale_reads_age.unwrap_or(Duration::from_hours(24))
+    }
+
+    pub fn slow_request(&self) -> Duration {
+        self.slow_request.unwrap_or(Duration::from_millis(250))
     }
 
     pub fn hot_bytes(&self) -> u64 {

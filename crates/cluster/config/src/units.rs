@@ -26,6 +26,10 @@ pub fn duration<'de, D: Deserializer<'de>>(input: D) -> Result<Duration, D::Erro
     if time.is_zero() { Err(Error::custom("write a time above zero")) } else { Ok(time) }
 }
 
+pub fn some_duration<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Duration>, D::Error> {
+    duration(input).map(Some)
+}
+
 /// A number of bytes above zero, such as "64MiB".
 pub fn size<'de, D: Deserializer<'de>, T: TryFrom<u64>>(input: D) -> Result<T, D::Error> {
     let size = text(input)?.parse().ok().filter(|&ByteSize(bytes)| bytes > 0);

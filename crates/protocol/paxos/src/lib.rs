@@ -33,6 +33,7 @@ mod sightings;
 mod signed;
 mod site_keys;
 pub mod spread;
+pub mod stale;
 mod statements;
 pub mod witness;
 

@@ -34,7 +34,7 @@ use crate::readers::off_thread;
 use crate::receipt::Receipts;
 use crate::rights::{Caller, Need};
 use crate::tables::{self, Tables};
-use crate::{Api, errors, gateway, gzip, operations, turns, watch};
+use crate::{Api, errors, gateway, gzip, operations, stale, turns, watch};
 
 /// A call that its client gives up may still be in the keeper's queues, so it goes on taking room.
 /// A name can thus give up some 16,000 calls at once, and twice as many each second.
@@ -228,11 +228,15 @@ impl Connection {
         let (answer, took) = (answer.map_err(|it| self.api.closing.redirect(it)), meter.elapsed());
         turns::note_call(took);
         self.await_mark_in_trail(took, call.is_in_log).await;
+        let staleness = meter.staleness();
         meter.end(metering::outcome(&answer));
         match answer {
             Ok(answer) => {
                 let header = self.api.header(answer.shard);
                 let response = answer.into_response(room);
+                if let Some(age) = staleness {
+                    return Box::pin(self.respond_stale(to, &header, response, age)).await;
+                }
                 grpc::respond(to, &header, response, &self.sending, &self.tables).await;
             }
             // Its message could not be read. To gRPC, HTTP's 400 is INTERNAL too.
@@ -379,6 +383,9 @@ impl Connection {
         let witness = &if is_read { Witness::default() } else { self.witness(&mut entry) };
         let terms =
             Terms { deadline: metadata.deadline, ids: &ids, shard: metadata.shard, witness };
+        if stale::is_asked_for(&request, permit) {
+            return Box::pin(self.read_even_if_stale(request, permit, terms, meter, entry)).await;
+        }
         let mut answer = api.kv(request, permit, quota, terms, meter).await;
         let Some(read) = read else {
             *is_in_log = witness.is_in_log();

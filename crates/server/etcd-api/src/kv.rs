@@ -20,7 +20,7 @@ use crate::pool::Grant;
 use crate::quota::ConnectionQuota;
 use crate::readers::off_thread;
 use crate::rights::{Need, Permit};
-use crate::{Api, errors, token};
+use crate::{Api, errors, stale, token};
 
 /// How often a write is sent again to get further over deleted rows. That passes 64 million.
 const SURVEYS_MAX: usize = 256;
@@ -94,6 +94,9 @@ impl Api {
                 meter.route(shard.0, meters::Kind::Read);
                 // Pinned here, or admission's future would hold a second copy of it.
                 let read = pin!(self.read(shard, request, quota));
+                if self.staleness.is_at_hand(shard) {
+                    return read.await;
+                }
                 self.quota.reads[usize::from(shard.0)].pass(&quota.load, read).await
             }
             Ok(shard) => {
@@ -235,7 +238,11 @@ impl Api {
         request: &Arc<Request>,
         quota: &ConnectionQuota,
     ) -> Outcome<Answer> {
-        let snapshot = match self.host.read(shard).await {
+        let confirmed = match stale::is_accepted() {
+            true => Box::pin(self.confirmed_or_stale(shard)).await?,
+            false => self.host.read(shard).await,
+        };
+        let snapshot = match confirmed {
             Some(snapshot) => snapshot,
             None => {
                 let outcome = Box::pin(self.read_remotely(shard, request, quota)).await?;

@@ -1,7 +1,8 @@
 //! etcd's v3 gRPC API on a keeper's client port: KV, Watch, Lease, and what tools ask about a cluster.
 //!
 //! It trusts the keeper, and a client only as far as its rights go: every request is checked,
-//! and each client gets a bounded share of memory and threads. Every read is linearizable.
+//! and each client gets a bounded share of memory and threads. Every read is linearizable, but for
+//! the [`stale`] ones of an outage.
 //! A write is never answered with DEADLINE_EXCEEDED or CANCELLED, which would make a stock client
 //! send it again.
 
@@ -47,6 +48,7 @@ mod routing;
 mod scatter;
 mod sentry;
 mod session;
+mod stale;
 mod tables;
 mod thread_share;
 mod token;
@@ -98,6 +100,7 @@ struct Api {
     clocks: Arc<Clocks>,
     start: keeper_server::age::Start,
     flushes: audit::Flushes,
+    staleness: stale::Staleness,
     closing: closing::Closing,
     /// Whether the room for connections is running short.
     is_crowded: AtomicBool,
@@ -119,6 +122,7 @@ pub async fn serve(
         quota: KeeperQuota::new(cluster.shards().len(), cluster.tuning.request_timeout),
         tails: watch::Tails::new(cluster.shards().len()),
         sealing: records::Sealing::of(&cluster, &cluster.tuning_of(host.identity().node())),
+        staleness: stale::Staleness::new(cluster.shards().len()),
         cluster,
         shard_map,
         host,
@@ -149,6 +153,9 @@ pub async fn serve(
     let shards = api.cluster.shards().iter();
     let mut chores = JoinSet::from_iter(shards.map(|it| api.clone().settle_leases(it.id)));
     chores.spawn(api.clone().tell_the_time());
+    for shard in api.cluster.shards() {
+        chores.spawn(api.clone().track_staleness(shard.id));
+    }
     let host = api.host.clone();
     chores.spawn(async move { sentry.run(&host).await });
     let mut port = Arrivals::open(api.clone()).await?;

@@ -52,6 +52,7 @@ pub enum Need<'a> {
     /// To be granted one, or to renew or revoke its own.
     Lease,
     Request(&'a Request),
+    StaleRead(&'a Request),
     Watch(&'a WatchCreateRequest),
 }
 
@@ -69,6 +70,7 @@ pub struct Permit<'a> {
     pub version: u64,
     /// Whether it has any `put` right.
     pub may_only_put: bool,
+    pub may_read_stale: bool,
 }
 
 struct Refusals {
@@ -175,8 +177,9 @@ impl Gate {
         Some(match caller.proof.cert.client(committed).map(|it| (need.check(it), it)) {
             _ if caller.proof.time_left().is_none() => Err("its certificate has expired".into()),
             Ok((Ok(()), client)) => {
-                let may_only_put = !client.put.is_empty();
-                Ok(Permit { caller, version: committed.version, may_only_put })
+                let (may_only_put, may_read_stale) =
+                    (!client.put.is_empty(), client.may_read_stale());
+                Ok(Permit { caller, version: committed.version, may_only_put, may_read_stale })
             }
             Ok((Err(right), _)) => Err(format!("it lacks the right to {right}")),
             Err(error) => Err(error.to_string()),
@@ -210,6 +213,10 @@ impl Need<'_> {
             Self::Request(Request::Put(put)) => may_put(client, put),
             Self::Request(Request::DeleteRange(delete)) => may_delete(client, delete),
             Self::Request(Request::Txn(txn)) => may_transact(client, txn),
+            Self::StaleRead(request) => {
+                require(client.may_read_stale(), "read stale records")?;
+                Need::Request(request).check(client)
+            }
             Self::Watch(watch) => {
                 // It passes erasures, and is told the bounds of large deletes.
                 require(client.admin || watch.last_revision <= 0, "watch as a backup does")?;

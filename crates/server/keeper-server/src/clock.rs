@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 
-pub(crate) struct Clock {
+pub struct Clock {
     started: Duration,
 }
 

@@ -44,6 +44,7 @@ use store::{Reader, Snapshot};
 use tokio::sync::{Semaphore, oneshot, watch};
 
 pub use calls::Answerer;
+pub use clock::Clock;
 pub use fetches::Fetches;
 pub use host::{CONFIGURATION_SHARD, Host, prepare, start};
 use keeper::{Input, Refusal, Status};

@@ -59,6 +59,8 @@ pub enum Outcome {
     CompareFailed,
     Denied,
     Failed,
+    /// A read that no leader confirmed was answered from what its keeper had. Since protocol 14.
+    Stale,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

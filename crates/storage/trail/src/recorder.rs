@@ -40,6 +40,8 @@ struct Totals {
     held_bytes: AtomicUsize,
     unrecorded: AtomicU64,
     is_stalled: AtomicBool,
+    /// Unless it is zero, calls that got no answer are only counted while more than this is held.
+    unanswered_bytes_max: AtomicUsize,
     serial: AtomicU16,
     notes: Notes,
 }
@@ -160,6 +162,11 @@ impl Recorder {
         self.all.is_stalled.store(is_stalled, Relaxed);
     }
 
+    /// Keeps room for calls that are answered, while most are not.
+    pub fn limit_unanswered(&self, bytes_max: Option<usize>) {
+        self.all.unanswered_bytes_max.store(bytes_max.unwrap_or(0), Relaxed);
+    }
+
     pub fn is_crowded(&self) -> bool {
         self.held_bytes() > BYTES_MAX / 4
     }
@@ -178,6 +185,22 @@ impl Book {
     /// The number of the [note](Note) of its latest event.
     pub fn last_note(&self) -> u64 {
         self.last_note.load(Relaxed)
+    }
+
+    /// The number of the sheet that its next event goes to, unless that opens a later one.
+    pub fn open_sheet(&self) -> Option<u64> {
+        self.open.lock().sheets.last().map(|it| it.0)
+    }
+
+    /// Returns whether it has counted a call that got no answer, for which there is no room.
+    fn count_unanswered(&self) -> bool {
+        let bytes_max = self.all.unanswered_bytes_max.load(Relaxed);
+        let is_full = (1..self.all.held_bytes.load(Relaxed)).contains(&bytes_max);
+        if is_full {
+            self.open.lock().unrecorded += 1;
+            self.all.unrecorded.fetch_add(1, Relaxed);
+        }
+        is_full
     }
 
     /// Whether any call has been begun in it.
@@ -295,6 +318,11 @@ impl Entry<'_> {
         let ending = match self.witness.take() {
             _ if call.is_empty() => return,
             Some((witness, ..)) if witness.is_in_log() => return,
+            _ if matches!(ending.outcome, Outcome::Unknown | Outcome::Failed | Outcome::Denied)
+                && self.book.count_unanswered() =>
+            {
+                return;
+            }
             Some((_, time_ms, tally)) => Ending { time_ms, tally, ..ending },
             None => Ending { time_ms: self.book.now_ms(), ..ending },
         };

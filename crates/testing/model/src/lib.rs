@@ -22,6 +22,7 @@ mod outlook;
 mod rule;
 mod set;
 mod size;
+pub mod stale;
 mod term;
 mod walk;
 pub mod witnesses;

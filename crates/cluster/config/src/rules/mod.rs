@@ -64,6 +64,10 @@ fn violations(layout: &Layout, quorums: Quorums, spelling: Spelling) -> Vec<Viol
 fn new_settings_wait_for_the_upgrade(layout: &Layout, found: &mut Vec<Violation>) {
     let keys = [
         ("confirm_reads", layout.tuning.confirm_reads.is_some()),
+        ("stale_reads", layout.clients.iter().any(|it| it.stale_reads.is_some())),
+        ("stale_reads_age", layout.tuning.stale_reads_age.is_some()),
+        ("former_stale_reads", layout.former_stale_reads.is_some()),
+        ("slow_request", layout.tuning.slow_request.is_some()),
         ("audit", layout.clients.iter().any(|it| it.audit.is_some())),
     ];
     let set = keys.into_iter().filter(|it| it.1 && !crate::is_upgraded(layout.protocol));

@@ -59,7 +59,7 @@ pub struct Flushes {
     is_marked: Arc<AtomicBool>,
     /// Until then, answers wait for their events.
     leaves_by: Arc<RwLock<Option<Instant>>>,
-    pub(super) spool: Spool,
+    pub spool: Spool,
     pub(super) copies: super::queue::Copies,
 }
 

@@ -11,7 +11,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Once, Weak};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -22,7 +22,7 @@ use segments::{Cipher, Keyring};
 use store::Account;
 use tokio::sync::{SetOnce, watch};
 use tokio::time::timeout;
-use trail::{Note, Notes, Page, Sheet, Unstored, Who};
+use trail::{Book, Note, Notes, Page, Recorder, Sheet, Unstored, Who};
 
 const UNSTORED: &str = "calls.unstored";
 const UNFINISHED: &str = "calls.unfinished";
@@ -32,6 +32,8 @@ const UNBROKEN: &str = "calls.unbroken";
 const PATIENCE: Duration = Duration::from_millis(250);
 /// unless the last write took over this long.
 const SLOW_WRITE: Duration = Duration::from_millis(20);
+/// How long an answer waits that is refused otherwise.
+const KEEPING_PATIENCE: Duration = Duration::from_secs(2);
 /// The file is written anew once it is so many times as large as what it must keep,
 const GROWTH_MAX: usize = 3;
 /// and this much more.
@@ -51,6 +53,10 @@ pub struct Spool {
     /// The number of the first note that the disk has refused, or 0 while the file is up to date.
     refused_from: Arc<AtomicU64>,
     is_slow: Arc<AtomicBool>,
+    /// What the events in the file may take.
+    bytes_max: Arc<AtomicUsize>,
+    /// The file has overflowed, and lacks the sheets up to this number.
+    dropped_through: Arc<AtomicU64>,
 }
 
 /// One thread's calls that wait together.
@@ -75,6 +81,8 @@ pub struct Writer {
     file: Option<Appender>,
     /// Whether the disk has refused the file. It is tried again once a page has been stored.
     has_failed: bool,
+    /// Whether it has overflowed since that was last asked.
+    has_dropped: bool,
     /// The file has no sheet with a higher number.
     newest_in_file: u64,
     /// In seconds since 1970.
@@ -92,6 +100,7 @@ impl Spool {
     pub fn start(&self, mut writer: Writer, host: Host) -> io::Result<()> {
         meters::AUDIT_UNBROKEN_SINCE.set(writer.unbroken_since as i64);
         host.recorder().notes().begin(&writer.unstored, writer.bytes_max);
+        self.bytes_max.store(writer.bytes_max, Relaxed);
         let spool = self.clone();
         let run = move || while spool.pass_on(host.recorder().notes(), &mut writer) {};
         resources::threads::spawn("audit-spool", run).map(drop)
@@ -138,6 +147,25 @@ impl Spool {
         }
     }
 
+    /// For a call that may be answered only if its event is in the file. `record` adds that to `book`,
+    /// and is not run if there is no room. An overflow would also drop the events before it.
+    pub async fn keep(&self, recorder: &Recorder, book: &Book, record: impl FnOnce()) -> bool {
+        if recorder.held_bytes() > self.bytes_max.load(Relaxed) / 8 * 7 {
+            return false;
+        }
+        let sheet = book.open_sheet().unwrap_or_else(|| *self.written.borrow() + 1);
+        record();
+        let (note, mut written) = (book.last_note(), self.written.subscribe());
+        timeout(KEEPING_PATIENCE, written.wait_for(|&it| it >= note)).await.is_ok()
+            && self.refused_from.load(Relaxed) == 0
+            && self.dropped_through.load(Relaxed) < sheet
+    }
+
+    /// While no log takes events, clients that try in vain must not use up the room for [`Self::keep`].
+    pub fn spare_room(&self, recorder: &Recorder, is_needed: bool) {
+        recorder.limit_unanswered(is_needed.then(|| self.bytes_max.load(Relaxed) / 8));
+    }
+
     /// Gives the pages ids by which a search drops whatever the next run stores again. If the file lacks a
     /// page's id, that run stores each sheet alone. So then this one does too.
     pub async fn name_pages(
@@ -181,6 +209,9 @@ impl Spool {
             self.refused_from.store(0, Relaxed);
         } else if self.refused_from.load(Relaxed) == 0 {
             self.refused_from.store(*self.written.borrow() + 1, Relaxed);
+        }
+        if std::mem::take(&mut writer.has_dropped) {
+            self.dropped_through.store(last, Relaxed);
         }
         self.written.send_replace(last);
         goes_on
@@ -229,6 +260,7 @@ impl Writer {
             unstored,
             file: None,
             has_failed: false,
+            has_dropped: false,
             unbroken_since: since.unwrap_or(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()),
         })
     }
@@ -239,6 +271,7 @@ impl Writer {
         for note in Note::all(notes) {
             match note {
                 Note::Stored { .. } => has_stored = true,
+                Note::Overflow => self.has_dropped = true,
                 Note::End { is_all_stored } => end = Some(is_all_stored),
                 _ => {}
             }
@@ -246,6 +279,7 @@ impl Writer {
         }
         let overflows = self.unstored.bytes > self.bytes_max;
         if overflows {
+            self.has_dropped = true;
             self.unstored.apply(Note::Overflow);
         }
         let bytes_max = GROWTH_MAX * self.unstored.bytes + SLACK_BYTES;
@@ -371,7 +405,7 @@ mod tests {
     use std::cmp::Reverse;
 
     use futures_util::future::join;
-    use trail::{Outcome, Recorder};
+    use trail::Outcome;
 
     use super::*;
 
@@ -420,6 +454,48 @@ mod tests {
         fs::copy(&path, folder.path().join("copy")).unwrap();
         fs::rename(folder.path().join("copy"), &path).unwrap();
         assert_eq!(Run::begin(&folder).calls(), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_is_kept_only_if_its_event_is_in_the_file() {
+        let (folder, spool) = (tempfile::tempdir().unwrap(), Spool::default());
+        let Run(recorder, mut writer) = Run::begin(&folder);
+        spool.bytes_max.store(writer.bytes_max, Relaxed);
+        let (book, bytes_max) = (recorder.book(Who::default()), writer.bytes_max);
+        let mut is_kept = async |bytes, is_written: bool| {
+            let record = || {
+                book.note(&"x".repeat(bytes), Outcome::Stale);
+                is_written.then(|| spool.pass_on(recorder.notes(), &mut writer));
+            };
+            spool.keep(&recorder, &book, record).await
+        };
+        assert!(is_kept(10, true).await && !is_kept(10, false).await, "the disk hangs");
+        assert!(!is_kept(bytes_max, true).await, "it has overflowed");
+        drop(recorder.take(0));
+        assert!(is_kept(bytes_max / 10 * 9, true).await);
+        assert!(!is_kept(10, true).await, "it is nearly full");
+        drop(recorder.take(0));
+        fs::remove_dir_all(folder.path()).unwrap();
+        writer.file = None;
+        writer.unstored = Unstored::default();
+        let record = || {
+            book.note("Range", Outcome::Stale);
+            spool.pass_on(recorder.notes(), &mut writer);
+        };
+        assert!(!spool.keep(&recorder, &book, record).await, "the disk refuses it");
+    }
+
+    #[test]
+    fn calls_that_got_no_answer_leave_room_for_those_that_must_be_kept() {
+        let (recorder, spool) = (Recorder::default(), Spool::default());
+        spool.bytes_max.store(SLACK_BYTES, Relaxed);
+        spool.spare_room(&recorder, true);
+        let book = recorder.book(Who::default());
+        (0..SLACK_BYTES).for_each(|_| book.note("Put", Outcome::Unknown));
+        let held_bytes = recorder.held_bytes();
+        book.note("Range", Outcome::Stale);
+        assert!(held_bytes < SLACK_BYTES / 4 && held_bytes < recorder.held_bytes());
+        assert!(recorder.newly_unrecorded() > 0);
     }
 
     #[tokio::test(start_paused = true)]

@@ -295,8 +295,12 @@ impl Election {
         id: Option<RequestId>,
         witness: &Witness,
     ) -> Result<Found, Status> {
-        let permit =
-            Permit { caller: &self.connection.caller, version: u64::MAX, may_only_put: false };
+        let permit = Permit {
+            caller: &self.connection.caller,
+            version: u64::MAX,
+            may_only_put: false,
+            may_read_stale: false,
+        };
         self.send(records::Request::Txn(txn.clone()), permit, id, witness).await
     }
 

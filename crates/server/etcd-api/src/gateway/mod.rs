@@ -139,11 +139,14 @@ impl Gateway {
                 Ok(holding(json, room))
             }
         };
-        let responses = within(deadline, self.call(method, metadata(headers), requests)).await??;
+        let (head, responses) =
+            within(deadline, self.call(method, metadata(headers), requests)).await??;
         let responses = all_within(deadline, responses.and_then(to_json).boxed()).fuse().boxed();
         if !method.is_stream {
             let json = only(responses).await?;
-            return Ok(whole(StatusCode::OK, "application/json", json));
+            let mut answer = whole(StatusCode::OK, "application/json", json);
+            answer.headers_mut().extend(metadata(&head));
+            return Ok(answer);
         }
         // As in etcd, a stream that fails before its first line has that error's status.
         let (first, rest) = responses.into_future().await;
@@ -182,7 +185,8 @@ impl Gateway {
     async fn health(&self) -> Answer {
         let alarms = async {
             let method = Method::at("/v3/maintenance/alarm").expect("it is listed");
-            let responses = self.call(method, HeaderMap::new(), methods::EMPTY_MESSAGE).await?;
+            let (_, responses) =
+                self.call(method, HeaderMap::new(), methods::EMPTY_MESSAGE).await?;
             let (message, _) = only(responses).await?;
             crate::grpc::decode::<etcd_proto::AlarmResponse>(message)
         };

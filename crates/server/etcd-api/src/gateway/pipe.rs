@@ -47,13 +47,14 @@ impl Gateway {
         Arc::new(Self { connection, calls, _ends: ends })
     }
 
-    /// Each response comes with room for itself and its JSON.
+    /// Each response comes with room for itself and its JSON. Before them is the answer's metadata.
     pub(super) async fn call(
         &self,
         method: &'static Method,
         metadata: HeaderMap,
         requests: Bytes,
-    ) -> Result<impl Stream<Item = Result<(Bytes, Grant), Status>> + use<>, Status> {
+    ) -> Result<(HeaderMap, impl Stream<Item = Result<(Bytes, Grant), Status>> + use<>), Status>
+    {
         let unread = self.connection.quota.unread(CALL_WINDOW_BYTES)?;
         let package = if method.grpc.contains('.') { "" } else { "etcdserverpb." };
         let head = Request::post(format!("http://gateway/{package}{}", method.grpc));
@@ -71,7 +72,7 @@ impl Gateway {
         let (head, body) = calling.await.map_err(|_| unknown_outcome())?.into_parts();
         check(&head.headers)?;
         let state = (body, BytesMut::new(), self.connection.clone(), unread);
-        Ok(stream::try_unfold(
+        let responses = stream::try_unfold(
             state,
             move |(mut body, mut arrived, connection, unread)| async move {
                 if !fill(&mut body, &mut arrived, PREFIX_BYTES).await? {
@@ -88,7 +89,8 @@ impl Gateway {
                 let rest = BytesMut::from(&arrived.split_off(length)[..]);
                 Ok(Some(((arrived.freeze(), room), (body, rest, connection, unread))))
             },
-        ))
+        );
+        Ok((head.headers, responses))
     }
 }
 

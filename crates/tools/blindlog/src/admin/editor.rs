@@ -16,10 +16,12 @@ use net::pki;
 
 use crate::admin::bundle;
 use crate::admin::consent::Consent;
-use crate::admin::file::{ClusterFile, FORMER_GENERATION};
+use crate::admin::cut_off;
+use crate::admin::file::{self, ClusterFile, FORMER_GENERATION};
 use crate::health::census::Census;
 use crate::output::say;
 
+const FORMER_STALE_READS: &str = "former_stale_reads";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A wait shorter than this is not worth mentioning.
 const QUIET: Duration = Duration::from_secs(2);
@@ -39,6 +41,8 @@ pub struct Editor {
     consent: Consent,
     /// Whether it has committed an edit that waits for a restart.
     awaits_restarts: bool,
+    /// Whether it has committed edits of the file, which may have taken rights away.
+    has_committed_edits: bool,
     _lock: File,
 }
 
@@ -73,7 +77,15 @@ impl Editor {
                 "An interrupted command had committed version {current}; it is now saved."
             ));
         }
-        Ok(Self { file, committed, patience, consent, awaits_restarts: false, _lock })
+        Ok(Self {
+            file,
+            committed,
+            patience,
+            consent,
+            awaits_restarts: false,
+            has_committed_edits: false,
+            _lock,
+        })
     }
 
     pub fn cluster(&self) -> &Cluster {
@@ -161,6 +173,7 @@ impl Editor {
     async fn complete(&self, draft: &mut ClusterFile) -> Result<Cluster> {
         let edited = draft.parse().context("nothing was changed")?;
         self.revoke_removed(draft, &edited).await?;
+        self.note_former_stale_readers(draft, &edited).await;
         check_no_lockout(&draft.parse()?)?;
         // This makes their replacements final.
         for node in edited.nodes().iter().filter(|it| it.former_generation.is_some()) {
@@ -179,7 +192,7 @@ impl Editor {
         );
         let text = draft.document.to_string();
         let former_key = self.committed.cluster(path).site_key_check;
-        let restarts = self.notice_of_restarts();
+        let (restarts, has_edits) = (self.notice_of_restarts(), self.has_edits());
         let before = self.committed.cluster(path);
         let leaves =
             |old: &&Node| edited.node(&old.name).is_none_or(|it| it.generation != old.generation);
@@ -199,6 +212,7 @@ impl Editor {
             say("This version changes the site key. Destroy no key, whatever was said before, \
                  until `blindlog site-key wait` or `blindlog site-key cancel` says which may go.");
         }
+        self.has_committed_edits |= has_edits;
         self.awaits_restarts |= restarts.is_some();
         restarts.into_iter().for_each(say);
         self.file = save(path, &self.committed)?;
@@ -207,7 +221,20 @@ impl Editor {
 
     /// Returns once every shard's log has the latest version, and so no keeper serves by an earlier.
     pub async fn await_shards(&self) -> Result<()> {
+        self.await_in_force(self.has_committed_edits).await
+    }
+
+    /// Like [`Self::await_shards`], for a command that is about rights.
+    pub async fn await_rights(&self) -> Result<()> {
+        self.await_in_force(true).await
+    }
+
+    async fn await_in_force(&self, concerns_rights: bool) -> Result<()> {
         self.census().await?;
+        if concerns_rights && self.file.stale_readers().may_exist() {
+            let change = cut_off::Change::Version(self.committed.version);
+            announce_wait(cut_off::await_keepers(&self.file, change, self.patience)).await?;
+        }
         let exception = if self.awaits_restarts { ", except for those settings" } else { "" };
         say(format!("Version {} is in force in every shard{exception}.", self.committed.version));
         Ok(())
@@ -235,6 +262,19 @@ impl Editor {
             }
         };
         announce_wait(poll).await
+    }
+
+    /// A keeper that is cut off does not know that the last client has lost `stale_reads`. So the file
+    /// remembers it for later commands, until every keeper has applied that.
+    async fn note_former_stale_readers(&self, draft: &mut ClusterFile, edited: &Cluster) {
+        let before = self.committed.cluster(edited.path()).stale_readers();
+        let change = cut_off::Change::Version(self.committed.version);
+        let is_everywhere =
+            before.former && cut_off::keepers_behind(&self.file, change).await.is_empty();
+        match before.next(edited.stale_readers().present, is_everywhere).former {
+            true => file::set(&mut draft.document, FORMER_STALE_READS, true),
+            false => _ = draft.document.remove(FORMER_STALE_READS),
+        }
     }
 
     /// Otherwise their certificates would count again if the names were ever reused.

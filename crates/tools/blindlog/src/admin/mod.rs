@@ -2,6 +2,7 @@
 
 pub mod bundle;
 pub mod consent;
+pub mod cut_off;
 pub mod editor;
 pub mod file;
 pub mod issuer;

@@ -44,5 +44,5 @@ pub async fn run(args: Args) -> Result<()> {
         return Ok(());
     }
     editor.commit(editor.draft()?).await?;
-    editor.await_shards().await
+    editor.await_rights().await
 }

@@ -18,6 +18,7 @@ use tokio::time::sleep;
 use transfer::Source;
 
 use crate::admin::consent;
+use crate::admin::cut_off::{self, Change};
 use crate::admin::latest::{LEADER_PATIENCE, latest};
 use crate::admin::prefix::PrefixGuard;
 use crate::health::census::Census;
@@ -26,6 +27,8 @@ use crate::health::survey::Survey;
 use crate::output::{counted, say, table};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// For a keeper that may give stale reads to apply the erasure.
+const KEEPERS_PATIENCE: Duration = Duration::from_secs(10);
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
@@ -64,9 +67,23 @@ pub async fn run(args: Args) -> Result<()> {
                 confirm(prefix, &shards).await?;
             }
             let done = explain_wait(&cluster, erase(prefix, &shards)).await?;
-            done.into_iter().map(|it| vec![it]).collect()
+            let sum = |of: fn(&Erasure) -> u64| done.iter().map(of).sum::<u64>() as usize;
+            let (records, versions) = (
+                counted(sum(|it| it.records), "record"),
+                counted(sum(|it| it.versions), "version"),
+            );
+            let lists = Vec::from_iter(done.into_iter().map(|it| vec![it]));
+            await_stale_readers(&cluster, &shards, &lists).await?;
+            say(format!(
+                "Erased {records} under {prefix:?}, {versions} in all. No client can read them."
+            ));
+            lists
         }
-        None => explain_wait(&cluster, list(&shards)).await?,
+        None => {
+            let lists = explain_wait(&cluster, list(&shards)).await?;
+            await_stale_readers(&cluster, &shards, &lists).await?;
+            lists
+        }
     };
     if args.no_wait || lists.iter().all(Vec::is_empty) {
         return Ok(());
@@ -77,8 +94,7 @@ pub async fn run(args: Args) -> Result<()> {
             String::from_utf8_lossy(&erasure.prefix)
         );
     }
-    let slots = shards.iter().zip(&lists).map(|(shard, list)| last_slot(shard, list));
-    let slots = explain_wait(&cluster, try_join_all(slots)).await?;
+    let slots = last_slots(&cluster, &shards, &lists).await?;
     let away = await_disks(cluster, &slots).await?;
     ensure!(
         away.is_empty(),
@@ -143,12 +159,29 @@ async fn erase(text: &str, shards: &[Source]) -> Result<Vec<Erasure>> {
         numbers.map_err(|it| it.context("some shards may not have begun; run it again"))?;
     say("Erasing. That goes on if you interrupt this; `blindlog erase --status` watches it.");
     let done = shards.iter().zip(numbers).map(|(shard, number)| await_done(shard, number));
-    let done = try_join_all(done).await?;
-    let sum = |of: fn(&Erasure) -> u64| done.iter().map(of).sum::<u64>() as usize;
-    let (records, versions) =
-        (counted(sum(|it| it.records), "record"), counted(sum(|it| it.versions), "version"));
-    say(format!("Erased {records} under {text:?}, {versions} in all. No client can read them."));
-    Ok(done)
+    try_join_all(done).await
+}
+
+/// Fails if a keeper could still show what was erased to a client with `stale_reads`.
+async fn await_stale_readers(
+    cluster: &Cluster,
+    shards: &[Source],
+    lists: &[Vec<Erasure>],
+) -> Result<()> {
+    if lists.iter().all(Vec::is_empty) || !cut_off::may_read_stale(cluster).await {
+        return Ok(());
+    }
+    let slots = last_slots(cluster, shards, lists).await?;
+    cut_off::await_keepers(cluster, Change::Erasure(&slots), KEEPERS_PATIENCE).await
+}
+
+async fn last_slots(
+    cluster: &Cluster,
+    shards: &[Source],
+    lists: &[Vec<Erasure>],
+) -> Result<Vec<Option<Slot>>> {
+    let slots = shards.iter().zip(lists).map(|(shard, list)| last_slot(shard, list));
+    explain_wait(cluster, try_join_all(slots)).await
 }
 
 /// Returns each shard's.

@@ -93,7 +93,7 @@ pub async fn certificates(
     editor.confirm_edits()?;
     doomed.iter().for_each(|it| say(format!("Revoking {it}.")));
     editor.commit(file).await?;
-    editor.await_shards().await?;
+    editor.await_rights().await?;
     ensure!(
         spared.is_empty(),
         "{} may still use an earlier certificate, which was not revoked; {}. If it \

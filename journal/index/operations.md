@@ -21,3 +21,5 @@
 - [one-moment-for-all-shards](../one-moment-for-all-shards.md): why a restore with shards may go back to a whole second.
 - [limits-of-a-container](../limits-of-a-container.md): refused threads, and sizing a node from its memory.
 - [small-wrong-answers](../small-wrong-answers.md): exact JSON numbers, a transaction's own puts, an import's trail, and a test that failed by chance.
+- [stale-reads](../stale-reads.md): reading charts while no leader can confirm them.
+- [fit-for-a-hospital](../fit-for-a-hospital.md): the auditor's feed, slow requests, metrics by client, and containers.

@@ -1,10 +1,12 @@
 //! What a process counts as it happens, in Prometheus's default registry. How things stand is not
 //! kept here, but read from the node's status at each scrape.
 //!
-//! Labels are shard numbers and words from the source code, so nothing of a record can get in.
+//! Labels are shard numbers, clients' names and words from the source code, so nothing of a record can get in.
 
+mod clients;
 mod disk_calls;
 mod slot_times;
+mod slow;
 mod stages;
 mod traffic;
 
@@ -17,8 +19,10 @@ use prometheus::{Histogram, HistogramVec, IntCounter, IntCounterVec, IntGauge, I
 use prometheus::{register_histogram_vec, register_int_counter};
 use prometheus::{register_int_counter_vec, register_int_gauge, register_int_gauge_vec};
 
+pub use clients::{Client, ClientTotals};
 pub use disk_calls::{DiskSeconds, longest_disk_call};
 pub use slot_times::{Frontiers, SlotTimes};
+pub use slow::SlowRequest;
 pub use stages::{Awaited, Busy, LeaderWaits};
 pub use traffic::Traffic;
 
@@ -51,7 +55,7 @@ pub static UNRECORDED_CALLS: LazyLock<IntCounter> = LazyLock::new(|| {
     register_int_counter!("blindlog_unrecorded_calls_total", help).expect(UNIQUE)
 });
 
-static STALE_READS: LazyLock<IntCounter> = LazyLock::new(|| {
+pub static STALE_READS: LazyLock<IntCounter> = LazyLock::new(|| {
     let help = "Reads that this keeper has answered though no leader could confirm them.";
     register_int_counter!("blindlog_stale_reads_total", help).expect(UNIQUE)
 });
@@ -200,7 +204,12 @@ pub struct Request {
     route: Option<(u16, Kind)>,
     outcome: Outcome,
     is_taken: bool,
-    staleness: Option<Duration>,
+    client: &'static Client,
+    /// When its message had arrived, it was routed, and it had its answer. Zero until then.
+    marks_micros: [u32; 3],
+    request_bytes: u32,
+    response_bytes: u32,
+    stale_seconds: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -224,14 +233,18 @@ pub enum Outcome {
 }
 
 impl Request {
-    pub fn begin(method: &'static str) -> Self {
+    pub fn begin(method: &'static str, client: &'static Client) -> Self {
         Self {
             began: Instant::now(),
             method,
             route: None,
             outcome: Outcome::Abandoned,
             is_taken: false,
-            staleness: None,
+            client,
+            marks_micros: [0; 3],
+            request_bytes: 0,
+            response_bytes: 0,
+            stale_seconds: 0,
         }
     }
 
@@ -245,14 +258,39 @@ impl Request {
         self.route = Some((shard, kind));
     }
 
+    pub fn note_message(&mut self, bytes: usize) {
+        (self.request_bytes, self.marks_micros[0]) = (bytes as u32, micros(self.elapsed()));
+    }
+
+    /// It has been checked, and goes to its shard.
+    pub fn note_dispatch(&mut self) {
+        self.marks_micros[1] = micros(self.elapsed());
+    }
+
+    /// It had its answer after `took`.
+    pub fn note_answer(&mut self, bytes: usize, took: Duration) {
+        (self.response_bytes, self.marks_micros[2]) = (bytes as u32, micros(took));
+    }
+
+    /// A stage that was not reached gets no time, and one that did not end gets the rest.
+    fn stages(&self, took: Duration) -> [Duration; 4] {
+        let (mut ends, mut end) = ([took; 4], took);
+        for (at, &mark) in self.marks_micros.iter().enumerate().rev() {
+            end = if mark > 0 { end.min(Duration::from_micros(mark.into())) } else { end };
+            ends[at] = end;
+        }
+        std::array::from_fn(|at| ends[at] - at.checked_sub(1).map_or(Duration::ZERO, |it| ends[it]))
+    }
+
     /// Says that its answer may be out of date by so much.
     pub fn note_stale(&mut self, age: Duration) {
         STALE_READS.inc();
-        self.staleness = Some(age);
+        self.stale_seconds = u32::try_from(age.as_secs() + 1).unwrap_or(u32::MAX);
     }
 
-    pub fn staleness(&self) -> Option<Duration> {
-        self.staleness
+    /// Rounded up.
+    pub fn stale_seconds(&self) -> Option<u32> {
+        Some(self.stale_seconds).filter(|&it| it > 0)
     }
 
     pub fn elapsed(&self) -> Duration {
@@ -270,6 +308,30 @@ impl Drop for Request {
             return;
         }
         let (route, method, outcome) = (self.route, self.method, self.outcome);
+        let took = self.began.elapsed();
+        self.client.count(ClientTotals {
+            requests: 1,
+            failed: (outcome != Outcome::Ok).into(),
+            micros: took.as_micros() as u64,
+            received_bytes: self.request_bytes.into(),
+            sent_bytes: self.response_bytes.into(),
+        });
+        // Locks and streams are meant to last.
+        if SlowRequest::is_slow(took.as_micros() as u64)
+            && !["other", "range_stream"].contains(&method)
+        {
+            SlowRequest {
+                client: &self.client.name,
+                method,
+                shard: route.map(|it| it.0),
+                outcome: outcome.label(),
+                request_bytes: self.request_bytes,
+                response_bytes: self.response_bytes,
+                stages: self.stages(took),
+                omitted: 0,
+            }
+            .report();
+        }
         let look_up = || {
             let shard = route.map(|(shard, _)| shard.to_string()).unwrap_or_default();
             let timed = route.filter(|_| outcome == Outcome::Ok);
@@ -281,9 +343,14 @@ impl Drop for Request {
         REQUEST_METERS.with_borrow_mut(|known| {
             let (count, seconds) = known.entry((route, outcome, method)).or_insert_with(look_up);
             count.inc();
-            seconds.iter().for_each(|it| it.observe(self.began.elapsed().as_secs_f64()));
+            seconds.iter().for_each(|it| it.observe(took.as_secs_f64()));
         });
     }
+}
+
+/// Never zero.
+fn micros(time: Duration) -> u32 {
+    time.as_micros().clamp(1, u32::MAX.into()) as u32
 }
 
 impl Kind {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::slot_times::STAGE_SECONDS;
 use crate::stages::WAIT_SECONDS;
-use crate::{Kind, LATENCY_BOUNDS, Outcome, REQUEST_SECONDS, REQUESTS};
+use crate::{ClientTotals, Kind, LATENCY_BOUNDS, Outcome, REQUEST_SECONDS, REQUESTS};
 
 /// A keeper's requests since it started, over all shards: what the status page draws.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,6 +23,9 @@ pub struct Traffic {
     pub stage_seconds: BTreeMap<String, f64>,
     /// Its time as leader, by what it waited for.
     pub wait_seconds: BTreeMap<String, f64>,
+    /// The release before does not say.
+    #[serde(default)]
+    pub clients: BTreeMap<String, ClientTotals>,
 }
 
 impl Traffic {
@@ -48,6 +51,7 @@ impl Traffic {
                 it.get_histogram().get_sample_count() as f64
             }),
             stage_seconds: by_label(&*STAGE_SECONDS, |it| it.get_histogram().get_sample_sum()),
+            clients: ClientTotals::of_all(),
             wait_seconds: by_label(&*WAIT_SECONDS, |it| it.get_counter().get_value()),
         }
     }

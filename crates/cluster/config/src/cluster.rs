@@ -49,6 +49,8 @@ pub struct Cluster {
     shards: Vec<Shard>,
     wan: Wan,
     path: PathBuf,
+    /// Where a node writes, if not beside the file.
+    data_root: Option<PathBuf>,
     text: String,
 }
 
@@ -137,6 +139,7 @@ impl Cluster {
             shards: layout.shards,
             wan: layout.wan,
             path,
+            data_root: None,
             text: text.to_owned(),
             revoked_keys: layout.revoked_keys,
             revocations: layout.revocations,
@@ -273,9 +276,24 @@ impl Cluster {
         &self.path
     }
 
+    /// Has a node write to `folder` what it would write beside the file.
+    pub fn with_data_root(self, folder: Option<PathBuf>) -> Self {
+        Self { data_root: folder, ..self }
+    }
+
+    /// For another version of `file`, on the same machine.
+    pub fn in_place_of(self, file: &Self) -> Self {
+        self.with_data_root(file.data_root.clone())
+    }
+
+    /// One of the folders that a node writes to.
+    pub fn own_folder(&self, name: &str) -> PathBuf {
+        self.data_root.as_ref().map_or_else(|| self.path.with_file_name(name), |it| it.join(name))
+    }
+
     /// All that the node stores.
     pub fn data_dir(&self, name: &str) -> PathBuf {
-        self.path.with_file_name("data").join(name)
+        self.own_folder("data").join(name)
     }
 
     /// All that the node stores of one shard.

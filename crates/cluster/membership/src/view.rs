@@ -76,7 +76,7 @@ impl View {
     }
 
     pub fn with_file(&self, file: Cluster) -> Self {
-        Self { file: Arc::new(file), ..self.clone() }
+        Self { file: Arc::new(file.in_place_of(&self.file)), ..self.clone() }
     }
 
     /// Changes nothing if it has a life already.
@@ -93,7 +93,8 @@ impl View {
         let mut view = self.with_life(heard.life());
         view.directory.merge(&news);
         if let Some(configuration) = news.configuration() {
-            view.committed = Some(Arc::new(configuration.cluster(self.file.path())));
+            view.committed =
+                Some(Arc::new(configuration.cluster(self.file.path()).in_place_of(&self.file)));
         }
         Some(view)
     }

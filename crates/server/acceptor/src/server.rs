@@ -172,6 +172,7 @@ fn status_of(
         json!({
             "shards": BTreeMap::from_iter(servers.iter().map(|(id, it)| (id, it.status()))),
             "left_over_shards": Vec::from_iter(left_over),
+            "free_bytes": account.free_bytes(&cluster.data_dir(&own.name)).ok(),
             "room_to_join_bytes": space.map(|it| it.learner_room_bytes),
         })
     }

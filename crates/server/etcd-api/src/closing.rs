@@ -38,6 +38,10 @@ impl Closing {
         self.until(Stage::Begun).await;
     }
 
+    pub fn has_begun(&self) -> bool {
+        *self.0.borrow() >= Stage::Begun
+    }
+
     /// Returns when calls that are still under way must be cut short.
     pub async fn until_over(&self) {
         self.until(Stage::Over).await;

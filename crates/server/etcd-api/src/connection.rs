@@ -46,6 +46,7 @@ pub struct Connection {
     pub place: Place,
     pub caller: Caller,
     pub book: Arc<trail::Book>,
+    pub meters: &'static meters::Client,
     pub quota: ConnectionQuota,
     pub tables: Arc<Tables>,
     pub keepalive: Keepalive,
@@ -82,10 +83,12 @@ impl Connection {
         receiving: Progress,
     ) -> Arc<Self> {
         let name = caller.proof.cert.bearer.name();
-        let client = client_id(name, !api.gate.denies(&caller, Need::Admission));
+        let is_admitted = !api.gate.denies(&caller, Need::Admission);
+        let client = client_id(name, is_admitted);
         let quota = ConnectionQuota::new(&api.quota, client);
         Arc::new(Self {
             tables: Tables::new(api.quota.tables.room(client), quota.calls.clone()),
+            meters: meters::Client::named(if is_admitted { name } else { "" }),
             book: api.host.book_of(&caller.proof.cert),
             quota,
             api,
@@ -149,6 +152,10 @@ impl Connection {
                 let election = Election::new(this, metadata);
                 holding((entry, meter, room), async move { election.observe(call, to).await })
             }
+            Route::Health { is_watch } => {
+                let (to, room) = self.admit_stream(to)?;
+                holding((entry, room), this.serve_health(call, to, is_watch))
+            }
             Route::Unsupported(status) => {
                 let (to, meter, _room) = admit(to)?;
                 meter.end(meters::Outcome::Invalid);
@@ -183,7 +190,7 @@ impl Connection {
         header_bytes: usize,
         to: Responder,
     ) -> Option<(Responder, meters::Request, Grant)> {
-        let meter = meters::Request::begin(label);
+        let meter = meters::Request::begin(label, self.meters);
         let Some(room) = self.quota.call(header_bytes) else {
             meter.end(meters::Outcome::Busy);
             grpc::fail(to, errors::busy());
@@ -227,15 +234,16 @@ impl Connection {
         };
         let (answer, took) = (answer.map_err(|it| self.api.closing.redirect(it)), meter.elapsed());
         turns::note_call(took);
+        meter.note_answer(answer.as_ref().map_or(0, |it| it.response.len()), took);
         self.await_mark_in_trail(took, call.is_in_log).await;
-        let staleness = meter.staleness();
+        let staleness = meter.stale_seconds();
         meter.end(metering::outcome(&answer));
         match answer {
             Ok(answer) => {
                 let header = self.api.header(answer.shard);
                 let response = answer.into_response(room);
-                if let Some(age) = staleness {
-                    return Box::pin(self.respond_stale(to, &header, response, age)).await;
+                if let Some(seconds) = staleness {
+                    return Box::pin(self.respond_stale(to, &header, response, seconds)).await;
                 }
                 grpc::respond(to, &header, response, &self.sending, &self.tables).await;
             }
@@ -259,6 +267,7 @@ impl Connection {
         let more_bytes = if is_txn { api.txn_limits().bytes } else { 0 };
         let bytes_max = MESSAGE_BYTES_MAX + more_bytes.saturating_sub(records::WRITE_BYTES_MAX);
         let (message, _memory) = self.receive_body(body, bytes_max, stranger.take()).await?;
+        meter.note_message(message.len());
         let is_long = message.len() > MESSAGE_BYTES_MAX;
         let count = match is_long.then(|| message.clone()) {
             Some(txn) => Box::pin(off_thread(move || operations::count(&txn))).await,
@@ -383,6 +392,7 @@ impl Connection {
         let witness = &if is_read { Witness::default() } else { self.witness(&mut entry) };
         let terms =
             Terms { deadline: metadata.deadline, ids: &ids, shard: metadata.shard, witness };
+        meter.note_dispatch();
         if stale::is_asked_for(&request, permit) {
             return Box::pin(self.read_even_if_stale(request, permit, terms, meter, entry)).await;
         }

@@ -33,6 +33,9 @@ pub enum Route {
     Watch,
     LeaseKeepAlive,
     Gateway,
+    Health {
+        is_watch: bool,
+    },
     /// It is gRPC, for a method that is not served.
     Unsupported(Status),
     NotGrpc(Fault, Option<Status>),
@@ -143,6 +146,8 @@ impl Route {
             "Watch/Watch" => return Self::Watch,
             "Lease/LeaseKeepAlive" => return Self::LeaseKeepAlive,
             "/v3electionpb.Election/Observe" => return Self::Observe,
+            "/grpc.health.v1.Health/Check" => return Self::Health { is_watch: false },
+            "/grpc.health.v1.Health/Watch" => return Self::Health { is_watch: true },
             _ => return Self::Unsupported(errors::unsupported(path)),
         })
     }

@@ -26,6 +26,7 @@ mod gateway;
 mod grpc;
 mod gzip;
 mod head;
+mod health;
 mod importer;
 mod inflow;
 mod keepalive;
@@ -153,6 +154,7 @@ pub async fn serve(
     let shards = api.cluster.shards().iter();
     let mut chores = JoinSet::from_iter(shards.map(|it| api.clone().settle_leases(it.id)));
     chores.spawn(api.clone().tell_the_time());
+    chores.spawn(metering::log_slow_requests(api.host.clone()));
     for shard in api.cluster.shards() {
         chores.spawn(api.clone().track_staleness(shard.id));
     }

@@ -52,6 +52,7 @@ pub enum Need<'a> {
     /// To be granted one, or to renew or revoke its own.
     Lease,
     Request(&'a Request),
+    StaleReads,
     StaleRead(&'a Request),
     Watch(&'a WatchCreateRequest),
 }
@@ -213,8 +214,9 @@ impl Need<'_> {
             Self::Request(Request::Put(put)) => may_put(client, put),
             Self::Request(Request::DeleteRange(delete)) => may_delete(client, delete),
             Self::Request(Request::Txn(txn)) => may_transact(client, txn),
+            Self::StaleReads => require(client.may_read_stale(), "read stale records"),
             Self::StaleRead(request) => {
-                require(client.may_read_stale(), "read stale records")?;
+                Need::StaleReads.check(client)?;
                 Need::Request(request).check(client)
             }
             Self::Watch(watch) => {

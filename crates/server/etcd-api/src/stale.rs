@@ -50,6 +50,7 @@ pub struct Staleness {
 
 impl Staleness {
     pub fn new(shards: usize) -> Self {
+        meters::STALE_READS.inc_by(0);
         let shards = std::iter::repeat_with(watch::Sender::default).take(shards).collect();
         Self { clock: Clock::start(), shards }
     }
@@ -58,6 +59,11 @@ impl Staleness {
     /// vain meanwhile, and it must not queue behind them.
     pub fn is_at_hand(&self, shard: ShardId) -> bool {
         is_accepted() && is_cut_off(&self.of(shard).borrow())
+    }
+
+    /// Whether any shard here could give a stale answer.
+    pub fn is_tracked(&self) -> bool {
+        self.shards.iter().any(|it| it.borrow().is_some())
     }
 
     fn of(&self, shard: ShardId) -> &watch::Sender<Option<(Handle, Freshness)>> {
@@ -130,10 +136,10 @@ impl Connection {
         to: Responder,
         header: &ResponseHeader,
         response: Bytes,
-        age: Duration,
+        seconds: u32,
     ) {
         let head = http::Response::builder().header(CONTENT_TYPE, "application/grpc");
-        let head = head.header(SECONDS, age.as_secs() + 1).body(()).expect("the headers are valid");
+        let head = head.header(SECONDS, seconds).body(()).expect("the headers are valid");
         if let Some(mut outgoing) = Outgoing::with_head(to, head, &self.tables)
             && outgoing.send(header, response, || self.sending.is_recent()).await.is_some()
         {

@@ -1,4 +1,4 @@
-//! Notes that a shard's log has begun, beside `cluster.toml`, where wiping `data/` does not reach.
+//! Notes that a shard's log has begun, beside `data/`, where wiping that does not reach.
 //!
 //! A cluster that has lost every disk must not answer as an empty one.
 
@@ -18,9 +18,12 @@ const NOTE: &str =
 
 /// Whether anything in the folder of `file` shows that `shard` has committed a slot. Those that
 /// were salvaged from another cluster do not count. A note that cannot be looked for may be there.
+/// One from before the node was given `--data-dir` counts too.
 pub fn has_begun(file: &Cluster, shard: ShardId) -> bool {
     shard == CONFIGURATION_SHARD && file.version > 0
-        || folders::exists(&path(file, shard)).unwrap_or(true)
+        || [file, &file.clone().with_data_root(None)]
+            .into_iter()
+            .any(|it| folders::exists(&path(it, shard)).unwrap_or(true))
 }
 
 pub(crate) async fn keep_noted(host: &Host) -> Infallible {
@@ -47,5 +50,5 @@ pub(crate) async fn keep_noted(host: &Host) -> Infallible {
 
 /// It names the cluster, since the machine may later serve a salvaged one.
 fn path(file: &Cluster, shard: ShardId) -> PathBuf {
-    file.path().with_file_name("begun").join(format!("{}.shard-{shard}", file.id))
+    file.own_folder("begun").join(format!("{}.shard-{shard}", file.id))
 }

@@ -21,6 +21,7 @@ use tracing::Instrument;
 
 use crate::calls::{self, Answerer, Forwarder};
 use crate::confirmations::Confirmations;
+use crate::key_command::KeySources;
 use crate::machine::{self, Command, Configured, Outdated};
 use crate::manager::{ShardFactory, ShardManager};
 use crate::{
@@ -56,6 +57,7 @@ struct Shared {
     /// What the embedder last said of each shard's history.
     histories: Mutex<BTreeMap<ShardId, serde_json::Value>>,
     site_keys: watch::Sender<site_key::Held>,
+    supplied: site_key::Supplied,
     is_retired: AtomicBool,
     stop: watch::Sender<Option<String>>,
 }
@@ -67,8 +69,9 @@ pub async fn start<M: StateMachine>(
     name: &str,
     machine: impl Fn(&Identity) -> M + Send + Sync + 'static,
 ) -> anyhow::Result<Host> {
-    let disk_key = disk_key::Source::default_of(&cluster, name);
-    let (host, opening) = prepare(cluster, name, disk_key, machine).await?;
+    let disk = disk_key::Source::default_of(&cluster, name);
+    let keys = KeySources { disk, signing: None, site: None };
+    let (host, opening) = prepare(cluster, name, keys, machine).await?;
     opening.await?;
     Ok(host)
 }
@@ -77,12 +80,19 @@ pub async fn start<M: StateMachine>(
 pub async fn prepare<M: StateMachine>(
     cluster: Cluster,
     name: &str,
-    disk_key: disk_key::Source,
+    KeySources { disk: disk_key, signing, site }: KeySources,
     machine: impl Fn(&Identity) -> M + Send + Sync + 'static,
 ) -> anyhow::Result<(Host, impl Future<Output = anyhow::Result<()>>)> {
     (cluster.node(name).filter(|node| node.role == Role::Keeper))
         .with_context(|| format!("{name} is not a keeper"))?;
-    let signing_key = Arc::new(signing_key::load(&cluster)?);
+    let file = cluster.clone();
+    let obtain = move || {
+        anyhow::Ok((
+            Arc::new(signing_key::obtain(&file, signing)?),
+            site_key::Supplied::obtain(site)?,
+        ))
+    };
+    let (signing_key, supplied) = tokio::task::spawn_blocking(obtain).await??;
     let identity = Identity::load(&cluster, name)?;
     identity.view().check_keeper(name, identity.node().generation)?;
     if identity.view().committed().is_none() {
@@ -107,7 +117,8 @@ pub async fn prepare<M: StateMachine>(
         probes: Confirmations::default(),
         refusals: Mutex::default(),
         histories: Mutex::default(),
-        site_keys: watch::Sender::new(site_key::Held::load(&cluster)),
+        site_keys: watch::Sender::new(site_key::Held::load(&cluster, &supplied)),
+        supplied,
         is_retired: AtomicBool::new(false),
         stop: watch::Sender::new(None),
         identity: identity.clone(),
@@ -160,6 +171,7 @@ async fn open_shards(
             error
         };
         let (file, site_keys) = (identity.view().file().clone(), &running.0.site_keys);
+        let supplied = &running.0.supplied;
         let missing_key = || running.shards().values().find_map(|it| it.status().missing_site_key);
         let keys_in_use = || {
             let statuses = running.shards().into_values().map(|it| it.status());
@@ -168,8 +180,9 @@ async fn open_shards(
             later.map(|it| it.membership.site_keys).collect()
         };
         let lacks_site_key = async {
-            let Err(error) = site_key::await_expected(&identity, keys_in_use).await else {
-                match site_key::follow_files(file, site_keys, missing_key).await {}
+            let Err(error) = site_key::await_expected(&identity, keys_in_use, supplied).await
+            else {
+                match site_key::follow_files(file, site_keys, supplied, missing_key).await {}
             };
             running.retire().await;
             error
@@ -179,6 +192,7 @@ async fn open_shards(
             error = identity.disowned() => error.to_string(),
             error = lacks_site_key => error.to_string(),
             never = factory.keep_cache_fresh() => match never {},
+            never = supplied.keep_renewed(|| missing_key().is_some()) => match never {},
             never = factory.follow_quota() => match never {},
             Some(Ok(Err(error))) = managers.join_next() => format!("{error:#}"),
             never = announcer::keep_nodes_informed(&identity) => match never {},
@@ -398,6 +412,7 @@ impl Host {
             "shards": shards,
             "left_over_shards": Vec::from_iter(left_over),
             "refusing": refusing,
+            "free_bytes": self.0.account.free_bytes(&cluster.data_dir(&own.name)).ok(),
             "room_to_join_bytes": self.room_to_join_bytes(),
             "site_key_files": self.0.site_keys.borrow().in_files,
             "stopping": self.0.is_retired.load(Ordering::Relaxed),

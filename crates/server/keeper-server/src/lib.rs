@@ -19,6 +19,7 @@ mod driver;
 mod fetches;
 mod host;
 mod inquiry;
+pub mod key_command;
 pub mod key_file;
 mod liars;
 mod links;

@@ -2,10 +2,11 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use config::{Cluster, FoundersSignature, PublicKey};
 use dealing::SigningKey;
 
+use crate::key_command::KeyCommand;
 use crate::key_file;
 
 pub fn path(cluster: &Cluster) -> PathBuf {
@@ -26,4 +27,15 @@ pub fn load(cluster: &Cluster) -> Result<SigningKey> {
     let wanted = cluster.public_key()?;
     let fits = |key: &SigningKey| key.verifying_key().0 == wanted.0;
     key_file::require(&path(cluster), "signing key", SigningKey::from_bytes, fits)
+}
+
+/// Like [`load`].
+pub(crate) fn obtain(cluster: &Cluster, command: Option<KeyCommand>) -> Result<SigningKey> {
+    let Some(command) = command else { return load(cluster) };
+    tracing::info!("waiting for the signing key's command");
+    let wanted = cluster.public_key()?;
+    let mut keys = command.keys("signing key", SigningKey::from_bytes)?.into_iter();
+    keys.find(|key| key.verifying_key().0 == wanted.0).context(
+        "the signing key's command does not give this cluster's key, going by cluster.toml",
+    )
 }

@@ -11,13 +11,19 @@ use config::Cluster;
 use dealing::{Dealer, SiteKey};
 use membership::View;
 use net::Identity;
+use parking_lot::Mutex;
 use paxos::{KeyCheck, SiteKeys};
 use tokio::sync::watch;
 
+use crate::key_command::KeyCommand;
 use crate::key_file;
 
 /// How soon a running keeper finds a key that has been copied to it.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// How soon it finds a key that its command has begun to print. A key service may charge for each call.
+const COMMAND_INTERVAL: Duration = Duration::from_secs(60);
+const COMMAND_INTERVAL_IF_MISSING: Duration = Duration::from_secs(2);
 
 /// Enough to be dialled by another keeper, or to be shown an opening by an acceptor after one round
 /// of an inquiry.
@@ -29,6 +35,10 @@ pub struct KeyFiles {
     keys: Vec<(KeyCheck, SiteKey, PathBuf)>,
     complaints: Vec<String>,
 }
+
+/// What a keeper's command printed when it last succeeded.
+#[derive(Clone, Default)]
+pub struct Supplied(Option<KeyCommand>, Arc<Mutex<Vec<SiteKey>>>);
 
 /// What a running keeper has.
 #[derive(Clone)]
@@ -55,10 +65,10 @@ pub fn create(path: &Path, key: &SiteKey) -> Result<KeyCheck> {
 /// Fails if a keeper lacks the key that it expects, and nothing in `view` or `heard` tells of
 /// another. Only the latest opening can say for certain, and a keeper that lacks a key of that one
 /// does not lead.
-pub fn check_expected(view: &View, heard: &[SiteKeys]) -> Result<()> {
+pub fn check_expected(view: &View, heard: &[SiteKeys], supplied: &Supplied) -> Result<()> {
     let file = view.file();
     let latest = view.committed().filter(|it| it.version >= file.version).unwrap_or(file);
-    let (files, expected) = (KeyFiles::of(file), latest.site_key_check);
+    let (files, expected) = (supplied.with_files_of(file), latest.site_key_check);
     let known = view.directory().memberships().into_values().map(|it| it.site_keys);
     let may_have_changed = known.chain(heard.to_vec()).any(|it| it != SiteKeys::only(expected))
         || files.paths().any(|(check, path)| path == later_path(file, check));
@@ -74,14 +84,15 @@ pub fn check_expected(view: &View, heard: &[SiteKeys]) -> Result<()> {
 pub(crate) async fn await_expected(
     identity: &Identity,
     heard: impl Fn() -> Vec<SiteKeys>,
+    supplied: &Supplied,
 ) -> Result<()> {
     let (mut deadline, mut has_warned) = (None, false);
     loop {
-        let (view, heard) = (identity.view(), heard());
+        let (view, heard, supplied) = (identity.view(), heard(), supplied.clone());
         if view.committed().is_some() {
             deadline.get_or_insert(Instant::now() + NEWS_PATIENCE);
         }
-        let check = tokio::task::spawn_blocking(move || check_expected(&view, &heard));
+        let check = tokio::task::spawn_blocking(move || check_expected(&view, &heard, &supplied));
         let Err(error) = check.await? else { return Ok(()) };
         if deadline.is_some_and(|at| at < Instant::now()) {
             bail!(
@@ -144,9 +155,52 @@ impl KeyFiles {
     }
 }
 
+impl Supplied {
+    pub(crate) fn obtain(command: Option<KeyCommand>) -> Result<Self> {
+        let supplied = Self(command, Arc::default());
+        supplied.0.iter().for_each(|_| tracing::info!("waiting for the site key's command"));
+        supplied.renew().map(|()| supplied)
+    }
+
+    fn renew(&self) -> Result<()> {
+        if let Some(command) = &self.0 {
+            let keys = command.keys("site key", SiteKey::from_bytes)?;
+            *self.1.lock() = keys;
+        }
+        Ok(())
+    }
+
+    /// `is_missing` says whether some shard needs a key that this keeper lacks.
+    pub(crate) async fn keep_renewed(&self, is_missing: impl Fn() -> bool) -> Infallible {
+        let mut renewed_at = Instant::now();
+        while self.0.is_some() {
+            tokio::time::sleep(COMMAND_INTERVAL_IF_MISSING).await;
+            if is_missing() || renewed_at.elapsed() >= COMMAND_INTERVAL {
+                let supplied = self.clone();
+                if let Ok(Err(error)) = tokio::task::spawn_blocking(move || supplied.renew()).await
+                {
+                    tracing::warn!("keeping the site keys that it has: {error:#}");
+                }
+                renewed_at = Instant::now();
+            }
+        }
+        std::future::pending().await
+    }
+
+    fn with_files_of(&self, cluster: &Cluster) -> KeyFiles {
+        let (mut files, keys) = (KeyFiles::of(cluster), self.1.lock().clone());
+        let named = |key: SiteKey| (KeyCheck(key.check()), key, "the site key's command".into());
+        files.keys.extend(keys.into_iter().map(named));
+        files
+    }
+}
+
 impl Held {
-    pub fn load(cluster: &Cluster) -> Self {
-        Self::with(&Dealer::new(cluster.sharing, cluster.quorums()), &KeyFiles::of(cluster))
+    pub fn load(cluster: &Cluster, supplied: &Supplied) -> Self {
+        Self::with(
+            &Dealer::new(cluster.sharing, cluster.quorums()),
+            &supplied.with_files_of(cluster),
+        )
     }
 
     fn with(dealer: &Dealer, files: &KeyFiles) -> Self {
@@ -162,13 +216,15 @@ impl Held {
 pub(crate) async fn follow_files(
     cluster: Arc<Cluster>,
     held: &watch::Sender<Held>,
+    supplied: &Supplied,
     missing: impl Fn() -> Option<KeyCheck>,
 ) -> Infallible {
     let mut last_missing = None;
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
-        let cluster = cluster.clone();
-        let Ok(files) = tokio::task::spawn_blocking(move || KeyFiles::of(&cluster)).await else {
+        let (cluster, supplied) = (cluster.clone(), supplied.clone());
+        let Ok(files) = tokio::task::spawn_blocking(move || supplied.with_files_of(&cluster)).await
+        else {
             continue;
         };
         let now = Held::with(&held.borrow().dealer, &files);

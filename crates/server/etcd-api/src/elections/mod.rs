@@ -312,7 +312,9 @@ impl Election {
         witness: &Witness,
     ) -> Result<Found, Status> {
         let Connection { api, caller, quota, .. } = &*self.connection;
-        let mut meter = meters::Request::begin("txn");
+        let mut meter = meters::Request::begin("txn", self.connection.meters);
+        meter.note_message(0);
+        meter.note_dispatch();
         let id = id.map(|it| it.answered_by(&request));
         let terms =
             Terms { deadline: None, ids: id.as_slice(), shard: self.metadata.shard, witness };

@@ -34,6 +34,7 @@ type Answer = Response<BoxStream<'static, Bytes>>;
 enum Route {
     Version,
     Health,
+    Liveness,
     Call(&'static Method),
 }
 
@@ -46,6 +47,7 @@ impl Route {
             _ if is_grpc => None,
             ("GET", "/version") => Some(Self::Version),
             ("GET", "/health" | "/readyz") => Some(Self::Health),
+            ("GET", "/livez") => Some(Self::Liveness),
             ("POST", _) => Method::at(path).map(Self::Call),
             _ => None,
         }
@@ -82,6 +84,7 @@ impl Gateway {
                         json!({ "etcdserver": ETCD_RELEASE, "etcdcluster": format!("{minor}.0") }),
                     )
                 }
+                Some(Route::Liveness) => whole(StatusCode::OK, not_grpc::TEXT, "ok\n".into()),
                 Some(Route::Health) => self.health().await,
                 Some(Route::Call(method)) => self.translate(method, &head.headers, json).await?,
             })

@@ -2,28 +2,27 @@
 
 use std::io::ErrorKind;
 use std::path::PathBuf;
-use std::process::{Command, Stdio};
 use std::{fmt, fs};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use config::Cluster;
 use zeroize::Zeroizing;
 
 use super::Keys;
+use crate::key_command::KeyCommand;
 
 #[derive(Clone)]
 pub enum Source {
     /// It is made if the data folder needs no key yet.
     OwnFile(PathBuf),
     File(PathBuf),
-    /// For `sh`.
-    Command(String),
+    Command(KeyCommand),
 }
 
 impl Source {
     /// It is not in `pki/`, which a node may not write to and a new bundle replaces.
     pub fn default_of(cluster: &Cluster, keeper: &str) -> Self {
-        Self::OwnFile(cluster.path().with_file_name("disk-keys").join(format!("{keeper}.key")))
+        Self::OwnFile(cluster.own_folder("disk-keys").join(format!("{keeper}.key")))
     }
 
     pub(super) fn path(&self) -> Option<&PathBuf> {
@@ -46,17 +45,7 @@ impl Source {
             },
             Self::Command(command) => {
                 tracing::info!("waiting for {self}");
-                let output =
-                    Command::new("/bin/sh").args(["-c", command]).stdin(Stdio::null()).output();
-                let output = output.with_context(|| format!("cannot run {self}"))?;
-                let complaint = String::from_utf8_lossy(&output.stderr);
-                ensure!(
-                    output.status.success(),
-                    "{self} failed, with {}: {:?}",
-                    output.status,
-                    complaint.trim()
-                );
-                output.stdout
+                std::mem::take(&mut *command.run("disk key")?)
             }
         });
         parse(&text).with_context(|| format!("{self} must give 64 hexadecimal digits"))

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use config::{Cluster, Role};
 use keeper_server::disk_key::{self, Source};
+use keeper_server::key_command::KeyCommand;
 
 use crate::commands::find_node;
 use crate::output::say;
@@ -19,6 +20,9 @@ pub enum Command {
         /// The keeper's name. It may be running
         #[arg(long, value_name = "NAME")]
         node: String,
+        /// As the keeper was given it
+        #[arg(long, value_name = "DIR")]
+        data_dir: Option<PathBuf>,
         #[command(flatten)]
         source: SourceArgs,
     },
@@ -28,7 +32,7 @@ pub enum Command {
 #[group(multiple = false)]
 pub struct SourceArgs {
     /// A file with this keeper's disk key, as 64 hexadecimal digits [default: disk-keys/NAME.key
-    /// beside cluster.toml, which the keeper makes]
+    /// beside data/, which the keeper makes]
     #[arg(long, value_name = "FILE")]
     disk_key_file: Option<PathBuf>,
     /// A shell command that prints that key, such as one that asks a key service
@@ -39,13 +43,13 @@ pub struct SourceArgs {
 impl SourceArgs {
     pub fn resolve(self, cluster: &Cluster, keeper: &str) -> Result<Source> {
         let file = self.disk_key_file.map(std::path::absolute).transpose()?.map(Source::File);
-        let given = file.or(self.disk_key_command.map(Source::Command));
+        let given = file.or(self.disk_key_command.map(KeyCommand).map(Source::Command));
         Ok(given.unwrap_or_else(|| Source::default_of(cluster, keeper)))
     }
 }
 
-pub fn run(Command::Rotate { config, node, source }: Command) -> Result<()> {
-    let cluster = Cluster::load(&config)?;
+pub fn run(Command::Rotate { config, node, data_dir, source }: Command) -> Result<()> {
+    let cluster = Cluster::load(&config)?.with_data_root(data_dir);
     let is_keeper = find_node(&cluster, &node)?.role == Role::Keeper;
     ensure!(is_keeper, "{node} is an acceptor. It stores only shares, and has no disk key");
     disk_key::rotate(&cluster, &node, &source.resolve(&cluster, &node)?)?;

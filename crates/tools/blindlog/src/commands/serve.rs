@@ -8,12 +8,12 @@ use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use config::{Cluster, Node, Role};
 use dealing::ShardKey;
 use etcd_api::Clocks;
-use keeper_server::disk_key::Source;
+use keeper_server::key_command::{KeyCommand, KeySources};
 use keeper_server::shard_key::ShardMap;
 use records::{Records, Retention};
 
@@ -34,20 +34,45 @@ pub struct Args {
     /// The name of the node to run. Its data folder may be missing, empty or out of date
     #[arg(long, value_name = "NAME")]
     pub node: String,
+    /// Keep data/, disk-keys/ and begun/ in this folder, and write nothing beside cluster.toml
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
     /// The most threads for links to other nodes; a keeper has as many again for its clients
     /// [default: 4 for a keeper, else 1; at most one per core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
     #[command(flatten)]
     disk_key: super::disk_key::SourceArgs,
+    /// A shell command that prints a keeper's signing key [default: pki/signing.key]
+    #[arg(long, value_name = "COMMAND")]
+    signing_key_command: Option<String>,
+    /// A shell command that prints its site keys, one a line, besides any in pki/. It runs once a minute
+    #[arg(long, value_name = "COMMAND")]
+    site_key_command: Option<String>,
     /// How to write the log, which goes to stderr
     #[arg(long, value_name = "FORMAT", default_value = "text")]
     pub log_format: crate::process::logging::Format,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let cluster = Cluster::load(&absolute(&args.config)?)?;
-    let disk_key = args.disk_key.resolve(&cluster, &args.node)?;
+    let data_root = args.data_dir.as_deref().map(absolute).transpose()?;
+    if let Some(folder) = &data_root {
+        let files = folders::entries(folder).with_context(|| folder.display().to_string())?;
+        ensure!(
+            !files
+                .iter()
+                .any(|it| it.file_name().to_string_lossy().ends_with(net::stamp::EXTENSION)),
+            "{} is a node's own folder. --data-dir takes the folder that has data/{} in it",
+            folder.display(),
+            args.node
+        );
+    }
+    let cluster = Cluster::load(&absolute(&args.config)?)?.with_data_root(data_root);
+    let keys = KeySources {
+        disk: args.disk_key.resolve(&cluster, &args.node)?,
+        signing: args.signing_key_command.map(KeyCommand),
+        site: args.site_key_command.map(KeyCommand),
+    };
     // The index's library panics if the working directory has been deleted.
     std::env::set_current_dir("/")?;
     let node = find_node(&cluster, &args.node)?.clone();
@@ -68,7 +93,7 @@ pub fn run(args: Args) -> Result<()> {
     crate::stamp::claim(&cluster.data_dir(&node.name), &cluster, node.role, view.protocol())?;
     let threads = threads.min(std::thread::available_parallelism()?.get());
     open_files::plan(view.latest(), &node, threads)?;
-    crate::process::run_on(threads, play_role(cluster, &node, threads, disk_key))
+    crate::process::run_on(threads, play_role(cluster, &node, threads, keys))
 }
 
 fn check_memory(cluster: &Cluster, role: Role) -> Result<()> {
@@ -95,7 +120,7 @@ fn absolute(file: &Path) -> Result<PathBuf> {
     Ok(climbs.then(resolved).flatten().unwrap_or(whole))
 }
 
-async fn play_role(cluster: Cluster, node: &Node, threads: usize, disk_key: Source) -> Result<()> {
+async fn play_role(cluster: Cluster, node: &Node, threads: usize, keys: KeySources) -> Result<()> {
     let mut stop_request = std::pin::pin!(crate::process::signals::stop_request()?);
     crate::process::signals::survive_reload_requests()?;
     match node.role {
@@ -106,7 +131,7 @@ async fn play_role(cluster: Cluster, node: &Node, threads: usize, disk_key: Sour
         Role::Keeper => {
             let (shard_map, clocks) = (ShardMap::load(&cluster)?, Arc::<Clocks>::default());
             let (keeper, opening) = tokio::select! {
-                prepared = prepare_keeper(cluster, node, disk_key, shard_map.key().cloned(), clocks.clone()) => prepared?,
+                prepared = prepare_keeper(cluster, node, keys, shard_map.key().cloned(), clocks.clone()) => prepared?,
                 () = &mut stop_request => return Ok(()),
             };
             let mut opening = std::pin::pin!(opening);
@@ -159,7 +184,7 @@ async fn run_acceptor(cluster: Cluster, node: &Node, threads: usize) -> Result<(
 async fn prepare_keeper(
     cluster: Cluster,
     node: &Node,
-    disk_key: Source,
+    keys: KeySources,
     shard_key: Option<ShardKey>,
     clocks: Arc<Clocks>,
 ) -> Result<(keeper_server::Host, impl Future<Output = Result<()>>)> {
@@ -174,7 +199,7 @@ async fn prepare_keeper(
             .with_branches(has_branches)
             .with_shard_key(shard_key.clone())
     };
-    keeper_server::prepare(cluster, &node.name, disk_key, records).await
+    keeper_server::prepare(cluster, &node.name, keys, records).await
 }
 
 /// One keeper erases history for all. It may have started beside an old file, or one with an edit

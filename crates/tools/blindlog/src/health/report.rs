@@ -51,6 +51,8 @@ pub struct NodeReport {
     pub values_missing: Option<u64>,
     /// Of its headers and values, or shares and fragments.
     pub log_bytes: Option<u64>,
+    /// On the disk of its data folder.
+    pub free_bytes: Option<u64>,
     /// Of its objects, if it has cold storage. They are no part of `log_bytes`.
     pub cold_bytes: Option<u64>,
     /// Of a keeper's files from before the upgrade that are not encrypted yet.
@@ -168,6 +170,7 @@ impl NodeReport {
             slots_behind: sum(places.iter().filter_map(|&place| Some(lag(place)?.slots))),
             values_missing: sum(places.iter().filter_map(|&place| Some(lag(place)?.values))),
             log_bytes: sum(log_bytes),
+            free_bytes: answer.said.as_ref().ok().and_then(|it| it["free_bytes"].as_u64()),
             cold_bytes: sum(cold.iter().map(|it| it.cold_bytes)),
             clear_bytes: sum(places
                 .iter()

@@ -16,6 +16,7 @@ use crate::health::report::Report;
 const HELP: &[(&str, &str)] = &[
     ("node_info", "Always 1. The labels say which node this is."),
     ("certificate_expiry_seconds", "When this node's certificate expires, since 1970."),
+    ("free_bytes", "What is free on the disk of this node's data folder."),
     // Of the whole cluster, as one keeper sees it.
     ("serving", "Whether the shard can commit a write, and has lately refused none."),
     ("failures_to_spare", "How many more machines the shard can lose. 0 if it is not serving."),
@@ -105,6 +106,10 @@ impl Gauges {
         gauges.set(&labels, [("node_info", 1)]);
         gauges.set(&[], [("certificate_expiry_seconds", identity.certificate().expires)]);
         gauges
+    }
+
+    pub fn add_free_bytes(&mut self, bytes: Option<u64>) {
+        self.set(&[], bytes.map(|it| ("free_bytes", it)));
     }
 
     pub fn add_survey(&mut self, report: &Report) {

@@ -30,11 +30,12 @@ use crate::health::report::Report;
 /// A little less than the page's second, so that each of its polls gets a new one.
 const SURVEY_LIFE: Duration = Duration::from_millis(900);
 
-const PAGE: [(&str, &str, &str); 6] = [
+const PAGE: [(&str, &str, &str); 7] = [
     ("/", "text/html", include_str!("page/index.html")),
     ("/page.css", "text/css", include_str!("page/page.css")),
     ("/page.js", "text/javascript", include_str!("page/page.js")),
     ("/charts.js", "text/javascript", include_str!("page/charts.js")),
+    ("/clients.js", "text/javascript", include_str!("page/clients.js")),
     ("/stages.js", "text/javascript", include_str!("page/stages.js")),
     ("/element.js", "text/javascript", include_str!("page/element.js")),
 ];
@@ -79,8 +80,8 @@ impl Monitor {
     async fn answer(self: &Arc<Self>, path: &str) -> Response<String> {
         let is_keeper = self.identity.node().role == Role::Keeper;
         match path {
-            "/health" => verdict("alive\n", self.pulse.fault(&self.identity)),
-            "/ready" => verdict("ready\n", self.unreadiness().await),
+            "/health" | "/livez" => verdict("alive\n", self.pulse.fault(&self.identity)),
+            "/ready" | "/readyz" => verdict("ready\n", self.unreadiness().await),
             "/metrics" | "/metrics/own" => {
                 let with_survey = path == "/metrics";
                 reply(StatusCode::OK, prometheus::TEXT_FORMAT, self.metrics(with_survey).await)
@@ -128,6 +129,7 @@ impl Monitor {
 
     async fn metrics(self: &Arc<Self>, with_survey: bool) -> String {
         let mut gauges = gauges::Gauges::of_node(&self.identity);
+        gauges.add_free_bytes((self.own_status)()["free_bytes"].as_u64());
         match self.identity.node().role {
             Role::Acceptor => gauges.add_acceptor(&self.held_shards()),
             Role::Keeper => {
@@ -137,7 +139,8 @@ impl Monitor {
                 gauges.add_keeper(&self.own_shards());
             }
         }
-        let families = [gauges.gather(), prometheus::gather()].concat();
+        let families =
+            [gauges.gather(), prometheus::gather(), meters::ClientTotals::gather()].concat();
         prometheus::TextEncoder::new().encode_to_string(&families).expect("they are well formed")
     }
 

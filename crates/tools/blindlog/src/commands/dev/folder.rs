@@ -133,7 +133,11 @@ fn resume(args: &Args, path: PathBuf) -> Result<Cluster> {
         );
     }
     // Otherwise only the keepers' logs would say what is wrong.
-    keeper_server::site_key::check_expected(&membership::View::new(cluster.clone()), &[])?;
+    keeper_server::site_key::check_expected(
+        &membership::View::new(cluster.clone()),
+        &[],
+        &Default::default(),
+    )?;
     keeper_server::signing_key::load(&cluster)?;
     keeper_server::shard_key::ShardMap::load(&cluster)?;
     let first = super::client_addresses(&cluster).next().expect("there are keepers");

@@ -1,6 +1,7 @@
 // Asks this keeper for a survey every second, and shows it.
 
 import { drawCharts } from "./charts.js";
+import { showClients } from "./clients.js";
 import { element } from "./element.js";
 import { showStages } from "./stages.js";
 
@@ -59,6 +60,7 @@ function show(survey) {
   showShards(shards, nodes.length > LISTED_MAX);
   drawCharts(survey);
   showStages(survey);
+  showClients(survey, size);
   shownAt = new Date();
 }
 
@@ -79,6 +81,7 @@ function nodeRow(node, { nodes, shards }) {
   const facts = [
     node.share ? `share ${node.share}` : "records",
     node.log_bytes !== null && size(node.log_bytes),
+    node.free_bytes !== null && `${size(node.free_bytes)} free`,
     lag,
   ].filter(Boolean).join(" · ");
   const isBrief = nodes.length > CROWD && node.state !== "catching-up";
@@ -111,7 +114,7 @@ function showShards(shards, isSummed) {
 }
 
 function size(bytes) {
-  const power = Math.min(4, Math.floor(Math.log2(bytes || 1) / 10));
+  const power = Math.min(4, Math.floor(Math.log2(Math.max(1, bytes)) / 10));
   const value = bytes / 1024 ** power;
   return `${value.toFixed(power > 0 && value < 10 ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
 }

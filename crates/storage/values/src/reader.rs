@@ -6,12 +6,11 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use paxos::Address;
-use resources::threads;
 use segments::{File, Result, Unreadable};
 
 use crate::Values;
 use crate::catalog::IfAway;
-use crate::cold::{self, waits};
+use crate::cold;
 use crate::file::{Located, ValueFile, or_no_copies};
 
 /// Reading this much more takes about as long as asking a solid-state disk again.
@@ -22,9 +21,6 @@ const BULK_SKIPPED_BYTES_MAX: u64 = 512 << 10;
 
 /// The same for a bucket.
 const COLD_SKIPPED_BYTES_MAX: u64 = 1 << 20;
-
-/// One reader has so many requests at a bucket. Each takes tens of milliseconds, however small it is.
-const COLD_READS_AT_ONCE: usize = 8;
 
 /// One reader asks the disk for about this much at once, so that others' reads get in between.
 const VALUES_AT_ONCE: usize = 64;
@@ -361,23 +357,9 @@ fn read_cold_runs(
         return Vec::new();
     }
     let cold = Vec::from_iter(runs(copies, skipped_bytes_max).filter(|it| it[0].source.is_cold));
-    let read_run = |run: &&[Located]| {
+    cold::side_by_side(&cold, |run| {
         let place = place_of(run);
         read(&*run[0].source.handle, place.start, (place.end - place.start) as usize)
-    };
-    let read_part = |part: &[&[Located]]| Vec::from_iter(part.iter().map(read_run));
-    let mut parts = cold.chunks(cold.len().div_ceil(COLD_READS_AT_ONCE));
-    let own = parts.next().expect("there is a run");
-    waits::count(|| {
-        std::thread::scope(|scope| {
-            let start = |part| threads::try_spawn(scope, move || read_part(part));
-            let (helpers, mut results) = (Vec::from_iter(parts.map(start)), read_part(own));
-            results.extend(helpers.into_iter().flat_map(|started| match started {
-                Ok(thread) => thread.join().expect("it does not panic"),
-                Err(refused) => refused(),
-            }));
-            results
-        })
     })
 }
 

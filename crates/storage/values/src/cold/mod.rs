@@ -25,9 +25,10 @@
 mod faulty;
 mod mover;
 mod object;
+mod parallel;
 mod requests;
 mod tier;
-pub(crate) mod waits;
+mod waits;
 
 use std::fmt;
 use std::io::{self, ErrorKind};
@@ -41,6 +42,7 @@ pub use faulty::FaultyBucket;
 pub use mover::{Fault, Mover};
 pub use object::{EXTENSION, is_stub};
 pub(crate) use object::{Object, Stub};
+pub(crate) use parallel::{REQUESTS_AT_ONCE, side_by_side};
 pub use requests::{Status, Sweep};
 pub use tier::PROBE;
 pub(crate) use tier::Tier;

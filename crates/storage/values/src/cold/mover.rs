@@ -8,19 +8,15 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use paxos::{Address, Slot};
-use resources::threads;
 use segments::{Error, Unreadable};
 
 use super::object::EXTENSION;
 use super::tier::{PROBE, PROBE_BYTES, Remote};
-use super::{Bucket, FolderId, Object, Stub, Sweep};
+use super::{Bucket, FolderId, Object, REQUESTS_AT_ONCE, Stub, Sweep, side_by_side};
 use crate::Values;
 use crate::file::{Located, ValueFile, name_on_disk, or_no_copies};
 use crate::format::{self, Trailer};
 use crate::name::{End, Name};
-
-/// One stream to a bucket carries 50 to 100 MB/s, and each file goes there and back.
-const UPLOADS_MAX: usize = 8;
 
 /// Bounds memory, unless a single file is larger.
 const UPLOADS_BYTES_MAX: u64 = 256 << 20;
@@ -173,9 +169,13 @@ impl Mover {
             drop(self.values.0.restructuring.lock());
             self.values.0.folder.disk.sync_names().map_err(Error::from)?;
         }
-        for name in unused {
-            self.remote.bucket.delete(&self.remote.key(&name)).map_err(Fault::Bucket)?;
-            self.stored.remove(&name);
+        for names in unused.chunks(REQUESTS_AT_ONCE) {
+            let remote = &self.remote;
+            let results = side_by_side(names, |name| remote.bucket.delete(&remote.key(name)));
+            for (name, _) in names.iter().zip(&results).filter(|(_, result)| result.is_ok()) {
+                self.stored.remove(name);
+            }
+            io::Result::<()>::from_iter(results).map_err(Fault::Bucket)?;
         }
         let (sweeps, unnamed) = &mut self.sweeps;
         if !sweeps.is_empty() && !unnamed.iter().any(|it| self.stored.contains_key(it)) {
@@ -200,20 +200,13 @@ impl Mover {
         for Upload { name, stub, .. } in &uploads {
             self.stored.insert(name.clone(), (Weak::new(), stub.length));
         }
-        let results = std::thread::scope(|scope| {
-            let remote = &self.remote;
-            let start = |upload| threads::try_spawn(scope, move || put_and_confirm(remote, upload));
-            let running = Vec::from_iter(uploads.iter().map(start));
-            Vec::from_iter(running.into_iter().map(|started| match started {
-                Ok(thread) => thread.join().expect("it does not panic"),
-                Err(refused) => refused(),
-            }))
-        });
+        let results = side_by_side(&uploads, |upload| put_and_confirm(&self.remote, upload));
         for (upload, _) in uploads.iter().zip(&results).filter(|(_, result)| result.is_ok()) {
             self.switch_to_object(upload)?;
         }
         let result = io::Result::from_iter(results).map(|()| !uploads.is_empty());
-        self.uploads = if result.is_ok() { (2 * uploads.len()).clamp(1, UPLOADS_MAX) } else { 1 };
+        self.uploads =
+            if result.is_ok() { (2 * uploads.len()).clamp(1, REQUESTS_AT_ONCE) } else { 1 };
         result.map_err(Fault::Bucket)
     }
 

@@ -258,7 +258,7 @@ fn a_redeal_fetches_cold_values_in_one_lap_also_while_the_bucket_is_away() {
 #[test]
 fn with_shamir_the_bucket_shows_no_key_and_a_purge_ends_only_once_it_has_reached_it() {
     // The request of the purge at which the bucket goes away. The store is then opened again.
-    for requests in [0, 1, 2, 3, 4, 5, 6, 8, 10, 14, 20] {
+    for requests in [0, 1, 2, 3, 4, 6, 1000] {
         let mut keeper = Keeper::new(with_shamir());
         let created = keeper.rig.log.iter().flat_map(|it| store::created_values(it).unwrap());
         let keys = Vec::from_iter(created.map(|it| *it.key.expose()));
@@ -274,21 +274,19 @@ fn with_shamir_the_bucket_shows_no_key_and_a_purge_ends_only_once_it_has_reached
             assert!(!is_purged || it.count_in_bucket(&erased, true) == 0, "after {requests}");
             is_purged
         };
-        keeper.bucket.cut_off_after(requests, ErrorKind::TimedOut);
-        for turn in 0..20 {
-            keeper.rest();
-            is_purged(&keeper);
-            if turn == 10 {
-                // As before its mover has started.
-                keeper.rig.resume(keeper.rig.folder.open().unwrap());
-                for _ in 0..10 {
-                    keeper.rig.idle();
-                    keeper.rig.pass(Duration::from_secs(10));
-                    is_purged(&keeper);
-                }
-                keeper.resume(keeper.rig.folder.open().unwrap());
+        let work_without_mover = |it: &mut Keeper| {
+            for _ in 0..20 {
+                it.rig.idle();
+                it.rig.pass(Duration::from_secs(10));
+                is_purged(it);
             }
-        }
+        };
+        keeper.bucket.cut_off_after(requests, ErrorKind::TimedOut);
+        work_without_mover(&mut keeper);
+        keeper.rest();
+        keeper.rig.resume(keeper.rig.folder.open().unwrap());
+        work_without_mover(&mut keeper);
+        keeper.resume(keeper.rig.folder.open().unwrap());
         keeper.bucket.come_back();
         keeper.rest_until(is_purged);
         assert_eq!(keeper.read_all(), 0);

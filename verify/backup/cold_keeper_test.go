@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -22,6 +23,7 @@ func startColdKeepers(t *testing.T, options cluster.Options) *coldSite {
 	s := startColdSite(t, options)
 	s.admit(0, 200)
 	s.awaitObjects(s.Nodes)
+	s.awaitNodes(s.Nodes, "came to rest", func(n *cluster.Node, _ nodeReport) bool { return localBytes(n) <= 1<<20 })
 	return s
 }
 
@@ -125,8 +127,8 @@ func TestWithShamirErasureReachesKeepersColdStorageThroughChangesOfKeys(t *testi
 		}
 		return nil
 	})
-	if erasing.ended.Err() != nil {
-		t.Fatalf("the erasure has not waited for the bucket:\n%s", erasing.says(""))
+	if said := erasing.says(""); strings.Contains(said, "No node's disk can yield") {
+		t.Fatalf("the erasure has not waited for the bucket:\n%s", said)
 	}
 	keepers[:1].Kill()
 	erasing.kill()

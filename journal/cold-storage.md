@@ -42,12 +42,12 @@ So a move costs each acceptor about 3.5 µs a write: the file is read, written t
 
 ## What is open
 
-- **Keepers.** The store takes a value that it cannot read for damage, and reads on threads that commits wait for. It needs: "away" sent to `store/demand.rs`, so that another keeper is asked; reads of the bucket off those threads; a cache; a purge that ends only once `Mover::sweep` has; and a start-over that keeps the stubs.
+- **Keepers** came later: see [cold storage for keepers](cold-storage-for-keepers.md). That work also added tests for `shamir`, `site-key add`, backups, an interrupted `replace` and the search of buckets.
 - A compaction that meets a hung bucket waits 3 s, once, and under heavy load that acceptor's writer waits with it. A slow bucket slows cleaning, and so writers.
 - A refill is not held back to `hot_bytes`, only by the disk's room.
 - Google's and Azure's own interfaces are not built in. Nothing was run against a real cloud, or checked against the clouds' documents.
 - Tried once, with no test kept: `shamir`, `site-key add`, a backup and a restore.
 - Never tried with cold storage: a real full file system, real power cuts, `declare-lost`, `rebalance`, an interrupted `replace`, lying acceptors, and the secrecy audit's own reading of buckets.
-- The cluster simulator has no bucket. The faulty one is in `values/tests/cold.rs`, and the simulator has only the leader's side of an outage.
+- The cluster simulator has no bucket. The faulty one is in `values/src/cold/faulty.rs`, and the simulator has only the leader's side of an outage.
 - The first use of a bucket starts two threads. If the kernel refuses those, the node ends.
 - The mover looks at every file at each step. That is fine for thousands, and was not measured for 100,000.

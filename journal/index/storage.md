@@ -8,6 +8,7 @@
 - [format-versions](../format-versions.md): telling a later format from damage.
 - [direct-io](../direct-io.md): direct against buffered writes, and preallocation.
 - [recycling-segments](../recycling-segments.md): reusing trimmed files instead of freeing them.
+- [cold-storage-for-keepers](../cold-storage-for-keepers.md): a cold value is a wanted value, and a purge that reaches the bucket.
 - [cold-storage](../cold-storage.md): an acceptor's older files in a bucket, and telling one that is away from one that has lost them.
 - [keeper-index](../keeper-index.md): merge trees against a B-tree.
 - [uncommitted-suffix](../uncommitted-suffix.md): syncing a batch before it commits, without writing it twice.

@@ -52,6 +52,10 @@ func TestSlowRequestsGetAFewLinesWithNoKeyOrValue(t *testing.T) {
 	if !slices.ContainsFunc(lines, func(line [][]byte) bool { waited, _ := strconv.Atoi(string(line[1])); return waited >= 250 }) {
 		t.Errorf("the wait for the acceptors is not put down to the shard:\n%s", log)
 	}
+	eventually(t, "every node's free space", func() bool {
+		status, _ := c.Command("status", "--json")
+		return len(regexp.MustCompile(`"free_bytes": [1-9]`).FindAllString(status, -1)) >= len(c.Nodes)
+	})
 	for name, least := range map[string]float64{"slow_requests_total": float64(len(lines)), "client_received_bytes_total": 1000 * puts} {
 		if count, err := keeper.Metric(name); err != nil || count < least {
 			t.Errorf("%s is %v: %v", name, count, err)

@@ -38,9 +38,11 @@ pub async fn may_read_stale(cluster: &Cluster) -> bool {
 pub async fn await_keepers(
     cluster: &Cluster,
     change: Change<'_>,
+    exempt: &[String],
     patience: Duration,
 ) -> Result<()> {
     let (began, mut behind) = (Instant::now(), keepers_behind(cluster, change).await);
+    behind.retain(|it| !exempt.contains(it));
     while !behind.is_empty() && began.elapsed() < patience {
         sleep(POLL_INTERVAL).await;
         let still = keepers_behind(cluster, change).await;

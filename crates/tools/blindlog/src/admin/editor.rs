@@ -43,6 +43,8 @@ pub struct Editor {
     awaits_restarts: bool,
     /// Whether it has committed edits of the file, which may have taken rights away.
     has_committed_edits: bool,
+    /// The keepers that its commit has added. They have no records yet, and need not be running.
+    added_keepers: Vec<String>,
     _lock: File,
 }
 
@@ -84,6 +86,7 @@ impl Editor {
             consent,
             awaits_restarts: false,
             has_committed_edits: false,
+            added_keepers: Vec::new(),
             _lock,
         })
     }
@@ -213,6 +216,8 @@ impl Editor {
                  until `blindlog site-key wait` or `blindlog site-key cancel` says which may go.");
         }
         self.has_committed_edits |= has_edits;
+        let added = edited.keepers().filter(|it| before.node(&it.name).is_none());
+        self.added_keepers.extend(added.map(|it| it.name.clone()));
         self.awaits_restarts |= restarts.is_some();
         restarts.into_iter().for_each(say);
         self.file = save(path, &self.committed)?;
@@ -233,7 +238,9 @@ impl Editor {
         self.census().await?;
         if concerns_rights && self.file.stale_readers().may_exist() {
             let change = cut_off::Change::Version(self.committed.version);
-            announce_wait(cut_off::await_keepers(&self.file, change, self.patience)).await?;
+            let all =
+                cut_off::await_keepers(&self.file, change, &self.added_keepers, self.patience);
+            announce_wait(all).await?;
         }
         let exception = if self.awaits_restarts { ", except for those settings" } else { "" };
         say(format!("Version {} is in force in every shard{exception}.", self.committed.version));

@@ -172,7 +172,7 @@ async fn await_stale_readers(
         return Ok(());
     }
     let slots = last_slots(cluster, shards, lists).await?;
-    cut_off::await_keepers(cluster, Change::Erasure(&slots), KEEPERS_PATIENCE).await
+    cut_off::await_keepers(cluster, Change::Erasure(&slots), &[], KEEPERS_PATIENCE).await
 }
 
 async fn last_slots(

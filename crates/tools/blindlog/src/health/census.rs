@@ -301,6 +301,7 @@ fn known_figures(cluster: &Cluster, said: &Value) -> Value {
     json!({
         "shards": BTreeMap::from_iter(shards),
         "left_over_shards": Vec::from_iter(left_over),
+        "free_bytes": said["free_bytes"].as_u64(),
         "room_to_join_bytes": said["room_to_join_bytes"].as_u64(),
         "release": net::Release::deserialize(&said["release"]).ok(),
         "runs_on_old_settings": said["runs_on_old_settings"].as_bool(),

@@ -42,7 +42,6 @@ In 17 scenarios of overload and crashes on real processes, on one to four cores,
 
 ## What is still open
 
-- **The slow keeper keeps its clients.** That is the 99th percentile above. It is marked as impaired, which the client API could read.
+- The 99th percentile above is that of the slow keeper's clients, which [now leave it](slow-keepers-and-their-clients.md).
 - **This record replaces only one of the parts that judge slowness.** Disks and links are still judged by the probe and its trials, and the choice of the backup, the spreading of values and the throttle each keep their own measure.
-  A leader whose disk is slow, and that still commits 32 MiB/s, asks for no trial.
 - Stalls under 10 ms do not count, so a core that is merely slower does not show.

@@ -27,6 +27,7 @@
 - [six-votes](../six-votes.md): one vote more in place of a second round, so that no one standby sets the latency.
 - [fifth-holder](../fifth-holder.md): a second round that begins at the fourth answer, and why copies do not always race.
 - [health-of-keepers](../health-of-keepers.md): the delay that a keeper's stalls add, and when it costs the lead.
+- [slow-keepers-and-their-clients](../slow-keepers-and-their-clients.md): how a slow keeper tells which clients can leave, trials at any load, and GOAWAY in an overload.
 - [request-ids](../request-ids.md): 24 million remembered writes, with no lookup and no row for each.
 - [request-ids-and-clocks](../request-ids-and-clocks.md): no clock can have a UUIDv7 applied twice, and one wrong clock shuts nobody else out.
 - [keepers-confirm-reads](../keepers-confirm-reads.md): a read waits for the other keepers, and not for five acceptors.

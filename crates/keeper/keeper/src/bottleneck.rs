@@ -1,4 +1,4 @@
-//! [`Bottleneck`] names what is slow on the way of a write. Only operators are told.
+//! [`Bottleneck`] times entries on their way to a commit, and names what is slow.
 
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use crate::status::Trouble;
 #[derive(Default)]
 pub(crate) struct Bottleneck {
     synced: Wait,
+    overtaken: Wait,
     held: Wait,
     committed: Wait,
     found: Option<Trouble>,
@@ -29,8 +30,15 @@ impl Bottleneck {
         self.found
     }
 
-    /// `held` is how far a standby has the log, if this keeper replicates it.
-    pub fn sample(&mut self, log: &Log, held: Option<Slot>, probe: &Probe, limits: &Limits) {
+    /// `held` is how far a standby has the log, if this keeper replicates it. Returns how long
+    /// entries that have committed without this keeper's disk still wait for it.
+    pub fn sample(
+        &mut self,
+        log: &Log,
+        held: Option<Slot>,
+        probe: &Probe,
+        limits: &Limits,
+    ) -> Duration {
         let (end, now) = (log.end(), probe.clock());
         let disk = self.synced.time(log.synced(), end, now).max(probe.disk_time());
         let link = self.held.time(held.unwrap_or(end), end, now).max(probe.link_time());
@@ -41,6 +49,7 @@ impl Bottleneck {
             (commit > limits.silence, Trouble::SlowAcceptors),
         ];
         self.found = troubles.into_iter().find_map(|(is_so, it)| is_so.then_some(it));
+        self.overtaken.time(log.synced(), log.committed().end(), now)
     }
 }
 

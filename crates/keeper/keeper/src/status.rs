@@ -74,6 +74,9 @@ pub struct Status {
     pub link_is_congested: bool,
     /// What is much worse here than at another keeper. It leads only if no sound keeper can.
     pub impairment: Option<Trouble>,
+    /// It is a slow standby, and a sound keeper could serve its clients.
+    #[serde(skip)]
+    pub sheds_clients: bool,
     /// The acceptors that do not answer this keeper.
     pub unheard: Vec<AcceptorId>,
     /// Those of them that have not for a second or more, unless it leads.

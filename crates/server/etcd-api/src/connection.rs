@@ -33,6 +33,7 @@ use crate::quota::{CALL_WINDOW_BYTES, ConnectionQuota, client_id};
 use crate::readers::off_thread;
 use crate::receipt::Receipts;
 use crate::rights::{Caller, Need};
+use crate::shedding::{Arrival, Inquiry};
 use crate::tables::{self, Tables};
 use crate::{Api, errors, gateway, gzip, operations, stale, turns, watch};
 
@@ -51,13 +52,14 @@ pub struct Connection {
     pub tables: Arc<Tables>,
     pub keepalive: Keepalive,
     pub receipts: Receipts,
+    pub inquiry: Arc<Inquiry>,
     /// False once GOAWAY has been sent.
     pub is_open: AtomicBool,
     pub has_copied_trail: Arc<AtomicBool>,
     first_call_at: OnceLock<Instant>,
     was_admitted: AtomicBool,
     pub sending: Progress,
-    receiving: Progress,
+    pub receiving: Progress,
     /// Opened by the first call in JSON.
     pub gateway: tokio::sync::OnceCell<Arc<gateway::Gateway>>,
 }
@@ -67,6 +69,8 @@ struct Unary {
     method: Method,
     metadata: Metadata,
     stranger: Option<Stranger>,
+    /// If it has this, it must be screened, and so takes no shorter way.
+    arrival: Option<Arrival>,
     /// Whether the log has its event, since that went along with its write.
     is_in_log: bool,
 }
@@ -96,6 +100,7 @@ impl Connection {
             caller,
             keepalive: Keepalive::default(),
             receipts: Receipts::default(),
+            inquiry: Arc::default(),
             is_open: AtomicBool::new(true),
             has_copied_trail: Arc::default(),
             first_call_at: OnceLock::new(),
@@ -139,7 +144,9 @@ impl Connection {
             Route::Unary(method) => {
                 let (to, meter, room) = admit(to)?;
                 let stranger = self.stranger(&call);
-                let unary = Unary { method, metadata, stranger, is_in_log: false };
+                let may_shed = metadata.is_sent_again && matches!(method, Method::Kv(_));
+                let arrival = may_shed.then(|| self.api.shedding.arrive(&self.inquiry)).flatten();
+                let unary = Unary { method, metadata, stranger, arrival, is_in_log: false };
                 let held = (entry, meter, room);
                 this.serve_unary(unary, reads_status, call.into_body(), to, held).boxed()
             }
@@ -262,12 +269,13 @@ impl Connection {
         meter: &mut meters::Request,
     ) -> Result<Answer, Status> {
         let Self { api, quota, .. } = &**self;
-        let Unary { method, metadata, stranger, is_in_log } = call;
+        let Unary { method, metadata, stranger, arrival, is_in_log } = call;
         let is_txn = matches!(method, Method::Kv(KvMethod::Txn));
         let more_bytes = if is_txn { api.txn_limits().bytes } else { 0 };
         let bytes_max = MESSAGE_BYTES_MAX + more_bytes.saturating_sub(records::WRITE_BYTES_MAX);
         let (message, _memory) = self.receive_body(body, bytes_max, stranger.take()).await?;
         meter.note_message(message.len());
+        api.shedding.screen(arrival.take(), &message)?;
         let is_long = message.len() > MESSAGE_BYTES_MAX;
         let count = match is_long.then(|| message.clone()) {
             Some(txn) => Box::pin(off_thread(move || operations::count(&txn))).await,

@@ -68,7 +68,11 @@ pub struct Progress(Arc<Mutex<Option<Instant>>>);
 impl Progress {
     /// If so, a message that does not move may only be waiting for its turn on a slow link.
     pub fn is_recent(&self) -> bool {
-        self.0.lock().is_some_and(|at| at.elapsed() < PROGRESS_INTERVAL_MAX)
+        self.is_within(PROGRESS_INTERVAL_MAX)
+    }
+
+    pub fn is_within(&self, time: Duration) -> bool {
+        self.0.lock().is_some_and(|at| at.elapsed() < time)
     }
 }
 

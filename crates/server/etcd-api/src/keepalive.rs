@@ -6,7 +6,8 @@
 //! GOAWAY asks for. Open calls and watches go on, so a client that had merely paused loses nothing.
 //!
 //! A connection with calls is pinged twice a second. Once it is quiet the pauses grow, unless our
-//! own link is congested. The time that it waits for our own thread never counts against it.
+//! own link is congested. The time that it waits for our own thread never counts against it,
+//! nor does the time in which a flood of its requests keeps arriving.
 //!
 //! A watch keeps the old connection open for ever, though. So once its room is wanted, its watches
 //! are sent away too. That waits for a prompt ping, or a client whose link is busy with events would
@@ -70,6 +71,9 @@ pub trait Signs {
 
     /// Whether it has something to read or write, and only waits for our thread.
     fn is_behind(&self) -> bool;
+
+    /// Whether the client's requests have lately arrived at more than a trickle.
+    fn has_sent_much_within(&self, time: Duration) -> bool;
 
     /// `None` until it has been sent GOAWAY. Then whether its room is wanted.
     fn is_in_the_way(&self) -> Option<bool>;
@@ -172,7 +176,9 @@ impl Keepalive {
                 if let Ok(answer) = timeout(TICK, &mut pong).await {
                     return answer?;
                 }
-                if !signs.is_behind() {
+                // The answer waits behind requests that are getting through.
+                let is_busy = signs.has_sent_much_within(STALL) && !signs.link_is_congested();
+                if !signs.is_behind() && !is_busy {
                     patience = patience.saturating_sub(TICK);
                 }
             }
@@ -255,6 +261,7 @@ mod tests {
         began: Instant,
         congested: Range<u64>,
         behind_until: u64,
+        sending_until: u64,
         is_draining: bool,
         samples: RefCell<Vec<u64>>,
     }
@@ -262,7 +269,7 @@ mod tests {
     impl Fake {
         fn new(congested: Range<u64>, is_draining: bool) -> Self {
             let (began, samples) = (Instant::now(), RefCell::default());
-            Self { began, congested, behind_until: 0, is_draining, samples }
+            Self { began, congested, behind_until: 0, sending_until: 0, is_draining, samples }
         }
 
         fn now(&self) -> u64 {
@@ -281,6 +288,10 @@ mod tests {
 
         fn is_behind(&self) -> bool {
             self.now() < self.behind_until
+        }
+
+        fn has_sent_much_within(&self, _: Duration) -> bool {
+            self.now() < self.sending_until
         }
 
         fn is_in_the_way(&self) -> Option<bool> {
@@ -360,9 +371,9 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn the_wait_for_our_own_thread_does_not_count_as_a_stall() {
-        let stalls_at = async |ping| {
-            let signs = Fake { behind_until: 5000, ..Fake::new(0..0, false) };
+    async fn neither_the_wait_for_our_own_thread_nor_that_behind_requests_counts_as_a_stall() {
+        let stalls_at = async |ping, (behind_until, sending_until)| {
+            let signs = Fake { behind_until, sending_until, ..Fake::new(0..0, false) };
             let (keepalive, ping) = (Keepalive::default(), [ping]);
             let mut pings = ping.iter();
             tokio::select! {
@@ -370,8 +381,10 @@ mod tests {
                 () = keepalive.until_stalled() => Ok(Some(signs.now())),
             }
         };
-        assert_eq!(stalls_at(5500).await.unwrap(), None);
-        assert!(matches!(stalls_at(NEVER).await, Ok(Some(5700..=5850))));
+        for excuse in [(5000, 0), (0, 5000)] {
+            assert_eq!(stalls_at(5500, excuse).await.unwrap(), None);
+            assert!(matches!(stalls_at(NEVER, excuse).await, Ok(Some(5700..=5850))));
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -49,6 +49,7 @@ mod routing;
 mod scatter;
 mod sentry;
 mod session;
+mod shedding;
 mod stale;
 mod tables;
 mod thread_share;
@@ -103,6 +104,7 @@ struct Api {
     flushes: audit::Flushes,
     staleness: stale::Staleness,
     closing: closing::Closing,
+    shedding: shedding::Shedding,
     /// Whether the room for connections is running short.
     is_crowded: AtomicBool,
 }
@@ -137,6 +139,7 @@ pub async fn serve(
         large_calls: Reactors::start("large-calls", 1, || ())?.next_place(),
         flushes: audit::Flushes::default(),
         closing: closing::Closing::default(),
+        shedding: shedding::Shedding::default(),
         is_crowded: AtomicBool::new(false),
     });
 
@@ -160,6 +163,8 @@ pub async fn serve(
     }
     let host = api.host.clone();
     chores.spawn(async move { sentry.run(&host).await });
+    let slow = api.clone();
+    chores.spawn(async move { slow.shedding.follow(|| slow.host.sheds_clients()).await });
     let mut port = Arrivals::open(api.clone()).await?;
     let scribe = audit::Scribe::start(api.host.clone(), api.flushes.clone()).await?;
     let mut connections = JoinSet::new();

@@ -44,6 +44,8 @@ struct Field<'a> {
 pub struct Metadata {
     pub shard: NamedShard,
     pub library: Library,
+    /// Whether its client sends it again after [`errors::not_begun`], as Go's does.
+    pub is_sent_again: bool,
     pub user: User,
     pub deadline: Option<Instant>,
     /// An error if the call has several that differ.
@@ -118,6 +120,7 @@ impl<'a> Fields<'a> {
         Metadata {
             shard: self.shard(),
             library: self.library(),
+            is_sent_again: self.has_api_version && self.agent.text().is_some_and(sends_again),
             user: self.user(),
             deadline: self.deadline(),
             id: id.ok_or(Rejection::InvalidId),
@@ -144,6 +147,10 @@ impl<'a> Field<'a> {
     fn text(&self) -> Option<&'a str> {
         self.first?.to_str().ok()
     }
+}
+
+fn sends_again(agent: &str) -> bool {
+    agent.contains("grpc-go") || agent == "blindlog-bench"
 }
 
 impl NamedShard {

@@ -18,7 +18,7 @@ use tokio::sync::{Notify, SetOnce};
 use crate::keepalive::Pings;
 
 pub struct Receipt {
-    window: FlowControl,
+    window: Option<FlowControl>,
     pinged: Notify,
     unread_bytes: SetOnce<usize>,
 }
@@ -46,7 +46,8 @@ struct Pong {
 }
 
 impl Receipt {
-    pub fn new(window: FlowControl) -> Arc<Self> {
+    pub fn new(window: impl Into<Option<FlowControl>>) -> Arc<Self> {
+        let window = window.into();
         Arc::new(Self { window, pinged: Notify::new(), unread_bytes: SetOnce::new() })
     }
 
@@ -67,6 +68,13 @@ impl Receipts {
         }
         self.wanted.notify_one();
         receipt.pinged.notified().await;
+    }
+
+    /// Returns once the client has answered a ping that has yet to be sent.
+    pub async fn round_trip(&self) {
+        let receipt = Receipt::new(None);
+        self.ping(&receipt).await;
+        receipt.unread_bytes().await;
     }
 }
 
@@ -111,7 +119,9 @@ impl<'a> Pings for Pinger<'a> {
 impl Wake for Pong {
     fn wake(self: Arc<Self>) {
         for receipt in self.receipts.iter().filter_map(Weak::upgrade) {
-            _ = receipt.unread_bytes.set(receipt.window.used_capacity());
+            _ = receipt
+                .unread_bytes
+                .set(receipt.window.as_ref().map_or(0, FlowControl::used_capacity));
         }
         self.task.wake_by_ref();
     }

@@ -29,6 +29,7 @@ use crate::key_life::KeyLife;
 use crate::quota::{CALL_WINDOW_BYTES, CONNECTION_CALLS};
 use crate::receipt::Pinger;
 use crate::rights::Caller;
+use crate::shedding::Origin;
 use crate::tables::Piece;
 use crate::{Api, gateway, not_grpc, thread_share};
 
@@ -101,6 +102,10 @@ impl Session {
         caller: Caller,
         round_trip: Duration,
     ) -> anyhow::Result<Box<Self>> {
+        tokio::select! {
+            () = api.shedding.hold(Origin::of(&caller)) => {}
+            () = api.until_closing() => anyhow::bail!("the keeper is stopping"),
+        }
         net::limit_backoff(&tls.get_ref().0, keepalive::VANISHED)?;
         net::limit_backlog(&tls.get_ref().0, BACKLOG_BYTES_MAX)?;
         let (sending, receiving) = (Progress::default(), Progress::default());
@@ -188,12 +193,17 @@ pub fn http_settings() -> h2::server::Builder {
 }
 
 async fn until_closing(connection: Arc<Connection>, key_life: Arc<KeyLife>) {
-    tokio::select! {
-        () = connection.api.until_closing() => {}
-        () = connection.keepalive.until_stalled() => {}
-        () = connection.tables.until_large() => {}
-        () = key_life.until_ending() => {}
-    }
+    let Connection { api, caller, inquiry, receipts, .. } = &*connection;
+    let leaving =
+        api.shedding.until_leaving((inquiry, Origin::of(caller)), || receipts.round_trip());
+    let reason = tokio::select! {
+        () = leaving => "this keeper is slow",
+        () = api.until_closing() => "this keeper is stopping",
+        () = connection.keepalive.until_stalled() => "it has stalled",
+        () = connection.tables.until_large() => "its tables are large",
+        () = key_life.until_ending() => "its keys are worn",
+    };
+    tracing::debug!(client = %caller.address, reason, "asking for a new connection");
 }
 
 async fn until_ending(
@@ -236,7 +246,13 @@ impl Signs for Vitals {
     }
 
     fn is_behind(&self) -> bool {
+        // A connection that has had its turn is woken only later.
         self.agenda.has_work()
+            || rustix::io::ioctl_fionread(&*socket(&self.stream)).is_ok_and(|bytes| bytes > 0)
+    }
+
+    fn has_sent_much_within(&self, time: Duration) -> bool {
+        self.connection.receiving.is_within(time)
     }
 
     fn is_in_the_way(&self) -> Option<bool> {

@@ -342,6 +342,12 @@ impl Host {
         self.0.shards.read().values().any(|keeper| keeper.status().link_is_congested)
     }
 
+    /// Whether other keepers would serve this one's clients far sooner, in each of its shards.
+    pub fn sheds_clients(&self) -> bool {
+        let shards = self.0.shards.read();
+        !shards.is_empty() && shards.values().all(|keeper| keeper.status().sheds_clients)
+    }
+
     /// Asks the keepers of `shard`, and its own neighbours.
     pub async fn answers_at_another_keeper(&self, shard: ShardId) -> bool {
         let probe = || {

@@ -119,6 +119,9 @@ pub enum Failure {
     /// It certainly had no effect.
     #[error("{0}")]
     Refused(String),
+    /// The same, and another connection may well take it.
+    #[error("{0}")]
+    NotBegun(String),
     /// It may have taken effect, or may yet.
     #[error("{0} (outcome unknown)")]
     Unknown(String),

@@ -58,7 +58,7 @@ impl Watchers {
             let mut watcher = watcher.lock().unwrap();
             match outcome {
                 Ok(answer) if answer.changed => watcher.owe(key, answer.revision, id, 1),
-                Ok(_) | Err(Failure::Refused(_)) => {}
+                Ok(_) | Err(Failure::Refused(_) | Failure::NotBegun(_)) => {}
                 Err(_) => drop(watcher.in_doubt.insert(id)),
             }
         }

@@ -6,7 +6,8 @@ use paxos::leader::Shortfall;
 use paxos::{AcceptorId, Slot};
 
 use super::parts::Keeper;
-use crate::messages::MESSAGE_BYTES;
+use crate::messages::{Heartbeat, MESSAGE_BYTES};
+use crate::ranking::Resource;
 use crate::status::{AcceptorState, Flow, Lag, State, Status, Trouble};
 use crate::term::Term;
 
@@ -68,6 +69,7 @@ impl Keeper {
             bottleneck: self.bottleneck(now),
             link_is_congested: self.probe.link_is_congested(),
             impairment: self.scorer.impairment(),
+            sheds_clients: self.sheds_clients(now),
             unheard: self.unheard(now),
             out_of_reach: (self.settings.quorums.acceptor_ids())
                 .filter(|&id| self.term.is_none() && !self.probe.is_answering(id))
@@ -80,6 +82,23 @@ impl Keeper {
             declare_lost: self.lost_acceptors.awaited_for(self.settings.timing().silence, now),
             acceptors: self.term.as_ref().map(Term::acceptors).unwrap_or_default(),
         }
+    }
+
+    /// A leader's clients would wait for it wherever they went, so it gives up the lead first.
+    fn sheds_clients(&self, now: Duration) -> bool {
+        let is_sound = |(it, _): (Heartbeat, _)| {
+            let is_slow = |resource: &Resource| resource.is_slow(&it.score, &self.limits);
+            (it.current || it.lead.is_some())
+                && !(it.retired || it.score.is_impaired || Resource::BOTH.iter().any(is_slow))
+        };
+        let others = || self.peers.heard_within(self.limits.silence, now);
+        // Load fills equal disks and links, and more so at standbys that spread values or feed others.
+        let lags_alone =
+            matches!(self.scorer.impairment(), Some(Trouble::SlowDisk | Trouble::SlowLink))
+                && others().all(is_sound);
+        self.term.is_none()
+            && (lags_alone || self.quicker_keepers(now).next().is_some())
+            && others().any(is_sound)
     }
 
     pub(super) fn is_low_on_space(&self) -> bool {

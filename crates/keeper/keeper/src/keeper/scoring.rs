@@ -20,7 +20,8 @@ impl Keeper {
     pub(super) fn score(&mut self, elapsed: Duration, now: Duration) {
         let hears_all = self.gather_scores(now);
         let (term, limits) = (self.term.as_ref(), &self.limits);
-        self.bottleneck.sample(&self.log, term.and_then(Term::held), &self.probe, limits);
+        let disk_wait =
+            self.bottleneck.sample(&self.log, term.and_then(Term::held), &self.probe, limits);
 
         let ability = self.ability();
         let (term, reader) = (self.term.as_ref(), self.log.reader());
@@ -49,6 +50,7 @@ impl Keeper {
             is_settled_leader: term.is_some_and(|it| it.lead().serving) && ability.is_whole,
             is_short_of_credit: term.is_some_and(|it| it.is_window_full(now)),
             is_outdone: self.quicker_keepers(now).next().is_some(),
+            disk_wait,
             elapsed,
         };
         let [disk_padding, link_padding] = self.scorer.complete(&mut own, &scene);

@@ -14,13 +14,14 @@ use super::jobs::Jobs;
 use super::limits::Limits;
 use crate::job::{Done, Finished, Job, Lane};
 use crate::log::Log;
+use crate::messages::MESSAGE_BYTES;
 use crate::outbox::{Outbox, Output};
 
 /// Between two syncs while the log grows, unless they are padded or slow.
 const SYNC_TICKS: u32 = 4;
-/// TCP repairs most losses too soon for a probe to show them, yet with a tenth lost the 99th
+/// TCP repairs most losses too soon for a probe to show them, yet with 2% lost the 99th
 /// percentile of writes grows tenfold. So this part of the segments counts as a slow round trip.
-const SLOW_LOSS: f64 = 0.03;
+const SLOW_LOSS: f64 = 0.015;
 /// Nothing to a sound disk, and 400 ms at 5 MiB/s. A rival has just synced twice this in 200 ms.
 const LEADER_WINDOW_BYTES_MIN: f64 = (2 << 20) as f64;
 
@@ -187,6 +188,11 @@ impl Probe {
         self.routes.iter_mut().map(send).collect()
     }
 
+    /// A full message for each acceptor at each tick: 590 MB/s by default.
+    pub(super) fn padding_bytes_per_second_max(&self) -> f64 {
+        (MESSAGE_BYTES * self.limits.quorums.acceptors()) as f64 / self.limits.tick.as_secs_f64()
+    }
+
     /// A job that has stalled counts as a sync that takes so long.
     pub fn disk_time(&self) -> Duration {
         let has_stalled = self.stalled_for > self.limits.stalled_job;
@@ -212,7 +218,7 @@ impl Probe {
     }
 
     pub(super) fn loses_packets(&self) -> bool {
-        self.of_quorum(|it| it.loss) > self.limits.slow_link / 3
+        self.of_quorum(|it| it.loss) > self.limits.slow_link * 2
     }
 
     /// Whether a quorum has just taken much longer than it can.

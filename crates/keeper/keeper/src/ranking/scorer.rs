@@ -13,19 +13,19 @@ use super::trial::Trial;
 use crate::log::Log;
 use crate::status::Trouble;
 
-/// A leader that commits this much has a machine that works, and a trial would cost too much.
-const BUSY_BYTES_PER_SECOND: f64 = (32 << 20) as f64;
 /// A trial's padding, as a multiple of all that the leader sends. In `ssms` it sends 3.7 times its log,
 /// so a disk is tried with 2.5 times the log.
 const DISK_FACTOR: f64 = 0.7;
 const LINK_FACTOR: f64 = 2.5;
+/// The leader pads by this part of a trial, by [`Resource`]. For a disk that is more than its log,
+/// so one that is at its limit is sure to fall behind.
+const OWN_PADDING_DIVISORS: [u32; 2] = [2, 3];
 /// So much of that must have just been carried. It is still far more than the leader's load.
 const CARRIED_PART_MIN: f64 = 0.7;
 /// An overloaded link that drops packets may get through only an eighth of what it could carry.
 const LOSSY_LINK_FACTOR: f64 = 12.0;
 /// The leader's disk also reads and cleans, which its log does not show. Any sound disk takes this.
-const DISK_BYTES_PER_SECOND_MIN: f64 = BUSY_BYTES_PER_SECOND;
-const BYTES_PER_SECOND_MAX: f64 = 6.0 * BUSY_BYTES_PER_SECOND;
+const DISK_BYTES_PER_SECOND_MIN: f64 = (32 << 20) as f64;
 
 #[derive(Default)]
 pub(crate) struct Scorer {
@@ -34,7 +34,8 @@ pub(crate) struct Scorer {
     carried: [Load; 2],
     sent_bytes: u64,
     sent: Load,
-    committed: Load,
+    /// Of about the last four ticks, the part in which entries mostly waited for our own disk.
+    disk_share: f64,
     short_of_credit_for: Duration,
     /// Credit and passes come and go from tick to tick, and each break would start the padding anew.
     short_of_credit_until: Duration,
@@ -58,6 +59,8 @@ pub(crate) struct Scene<'a> {
     pub is_short_of_credit: bool,
     /// See [`Health::is_outdone_by`](super::Health::is_outdone_by).
     pub is_outdone: bool,
+    /// How long committed entries wait to be synced here.
+    pub disk_wait: Duration,
     pub elapsed: Duration,
 }
 
@@ -93,6 +96,10 @@ impl Scorer {
     pub fn complete(&mut self, own: &mut Score, scene: &Scene) -> [u32; 2] {
         let Scene { limits, probe, log, .. } = *scene;
         (own.disk.time, own.link.time) = (probe.disk_time(), probe.link_time());
+        // A standby's sync lets writes commit, so the leader's backlog may grow while its probes pass it.
+        if scene.is_settled_leader {
+            own.disk.time = own.disk.time.max(scene.disk_wait.min(limits.silence));
+        }
         (own.late, own.distant) = (probe.late(), probe.distant());
         self.short_of_credit_for += scene.elapsed;
         // The backlog that a slow leader left says nothing of its heir, and a trial would prolong it.
@@ -105,14 +112,18 @@ impl Scorer {
         if scene.is_short_of_credit && is_lasting {
             self.short_of_credit_until = now + limits.wait;
         }
-        let is_busy =
-            self.committed.per_second(log.committed_bytes(), limits.wait..limits.wait, now)
-                > BUSY_BYTES_PER_SECOND;
+        let [unsynced, uncommitted] =
+            [log.synced(), log.committed().end()].map(|it| log.end() - it);
+        self.disk_share += (f64::from(unsynced * 2 > uncommitted) - self.disk_share) / 4.0;
+        let is_suspect = [self.disk_share > 0.5, true];
         // All that was sent since the link last had no queue counts, so this is never less than it carries.
         let longest = if probe.link_is_congested() { limits.long } else { limits.silence };
         let sent = self.sent.per_second(self.sent_bytes, limits.silence..longest, now);
         let link_factor = if probe.loses_packets() { LOSSY_LINK_FACTOR } else { LINK_FACTOR };
-        let rates = [DISK_BYTES_PER_SECOND_MIN.max(sent * DISK_FACTOR), sent * link_factor];
+        let link_max = probe.padding_bytes_per_second_max();
+        let rates =
+            [DISK_BYTES_PER_SECOND_MIN.max(sent * DISK_FACTOR), link_max.min(sent * link_factor)];
+        let can_be_tried = [true, sent * LINK_FACTOR <= link_max];
 
         let [(disk, disk_padding), (link, link_padding)] = Resource::BOTH.map(|resource| {
             let (trial, lag) = (&mut self.trials[resource as usize], lags[resource as usize]);
@@ -126,7 +137,7 @@ impl Scorer {
                     scene.leader.filter(|it| it.ability <= ability).unwrap_or_default();
                 // A disk or link that holds the leader back has a queue. If it is hardly slower than this
                 // idle one, something else does, and if that is a processor the padding would add to it.
-                let usual = reading.time * 3 / 2 + resource.slow_time(limits) / 6;
+                let usual = reading.time * 3 / 2 + limits.slow_link / 6;
                 let suspect = resource.of_mut(&mut leader);
                 suspect.asks_for_trial &= trial.is_running() || suspect.time > usual;
                 let padding = trial.take(resource, &leader, lag, limits, now);
@@ -138,12 +149,11 @@ impl Scorer {
                 return (reading, padding);
             }
             let is_slow = resource.is_slow(own, limits);
-            reading.trial_bytes_per_second =
-                rates[resource as usize].min(BYTES_PER_SECOND_MAX) as u32;
+            reading.trial_bytes_per_second = rates[resource as usize] as u32;
             reading.asks_for_trial = trial.may_ask(is_slow, limits, now)
-                && (is_slow || now < self.short_of_credit_until)
+                && (is_slow || now < self.short_of_credit_until && is_suspect[resource as usize])
                 && scene.is_settled_leader
-                && !is_busy
+                && can_be_tried[resource as usize]
                 || resource.is_blocked(own, limits);
             // Flow control keeps queues short, so a leader at its limit may seem quick. Once a rival
             // passes, the leader pads too, but by so little that the rival still carries more in all.
@@ -153,7 +163,11 @@ impl Scorer {
                 self.has_rival_until[resource as usize] = now + limits.wait;
             }
             let has_rival = now < self.has_rival_until[resource as usize];
-            (reading, reading.trial_bytes_per_second / 3 * u32::from(has_rival))
+            (
+                reading,
+                reading.trial_bytes_per_second / OWN_PADDING_DIVISORS[resource as usize]
+                    * u32::from(has_rival),
+            )
         });
         (own.disk, own.link) = (disk, link);
         self.diagnose(own, scene);
@@ -163,10 +177,11 @@ impl Scorer {
 
     fn diagnose(&mut self, own: &Score, scene: &Scene) {
         let (Scene { limits, others, .. }, now) = (*scene, scene.probe.clock());
-        // A load, or padding, makes any machine slower than an idle one.
+        // A load, or padding, makes any machine slower than an idle one. A slow leader shows such a load.
         let is_slower = |&resource: &Resource| {
             own.ballot.is_none()
                 && !self.trials[resource as usize].is_running()
+                && !scene.leader.is_some_and(|it| resource.is_slow(&it, limits))
                 && others.iter().any(|other| is_far_slower(resource, own, other, limits))
         };
         let has_less_space =

@@ -159,7 +159,12 @@ impl Spreader {
     /// even a quarter of it has no link to spare.
     fn is_busy(&self, reach: &Reach, settings: &Settings) -> bool {
         let batches = if reach.has_backlog { 0.5 } else { 2.0 };
-        self.load.0 >= batches * settings.tuning.batch_bytes_max as f64
+        // A slow keeper's pieces would come late, and hold up the slots of others' writes.
+        let is_slow = reach
+            .peers
+            .own_heartbeat()
+            .is_some_and(|(it, _)| it.score.is_impaired && !it.low_on_space);
+        self.load.0 >= batches * settings.tuning.batch_bytes_max as f64 && !is_slow
     }
 
     fn widen(

@@ -4,6 +4,8 @@
 mod backups;
 mod cancelling;
 #[cfg(test)]
+mod capacities;
+#[cfg(test)]
 mod challenges;
 mod conversation;
 mod crashes;

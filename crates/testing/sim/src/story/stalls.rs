@@ -88,6 +88,17 @@ fn the_lead_passes_over_a_standby_that_stalls_too_and_leaves_an_heir_that_begins
 }
 
 #[test]
+fn a_stalling_standby_sheds_its_clients_only_while_a_sound_keeper_is_there() {
+    let mut story = busy();
+    let [leader, slow, other] = story.keepers();
+    story.stall(STARVED, 3 * SECOND, |_| vec![slow]);
+    assert_eq!(story.shedders(), [slow]);
+    story.part_until(Node::Keeper(slow), &[leader, other].map(Node::Keeper), 3600 * SECOND);
+    story.stall(STARVED, 2 * SECOND, |_| vec![slow]);
+    assert_eq!(story.shedders(), []);
+}
+
+#[test]
 fn a_stall_now_and_then_costs_no_lead() {
     let mut story = busy();
     let (leader, ballot) = (story.leader(), story.highest_ballot());
@@ -106,6 +117,7 @@ fn stall_the_leader(seed: u64) {
     assert!(story.world.leader().is_some_and(|it| it != leader), "seed {seed}: {rhythm:?}");
     story.stall(rhythm, 5 * SECOND, |_| vec![leader]);
     assert_eq!(story.highest_ballot(), ballot + 1, "seed {seed}: {rhythm:?}");
+    assert_eq!(story.shedders(), [leader], "seed {seed}: {rhythm:?}");
 }
 
 fn stall_every_keeper(seed: u64) {
@@ -113,6 +125,7 @@ fn stall_every_keeper(seed: u64) {
     let (keepers, ballot) = (story.keepers(), story.highest_ballot());
     story.stall(rhythm, 15 * SECOND, |_| keepers.to_vec());
     assert_eq!(story.highest_ballot(), ballot, "seed {seed}: {rhythm:?}");
+    assert_eq!(story.shedders(), [], "seed {seed}: {rhythm:?}");
 }
 
 /// Stalls of 30 to 500 ms, which leave from a tenth to a half of the time.

@@ -107,7 +107,7 @@ impl Checker {
     pub fn end(&mut self, id: OperationId, outcome: &Outcome) {
         let verdict = match outcome {
             Ok(answer) => self.judge(id, answer),
-            Err(Failure::Refused(_)) => self.had_no_effect(id),
+            Err(Failure::Refused(_) | Failure::NotBegun(_)) => self.had_no_effect(id),
             Err(Failure::Unknown(_)) => {
                 self.doubt(id);
                 Ok(())

@@ -21,12 +21,10 @@ const RESERVED_BYTES_MAX: usize = 64 << 20;
 
 /// The errors that promise that nothing was done. "Database space exceeded" is not among them:
 /// etcd may say so of a write that it has applied.
-const REFUSALS: [&str; 4] = [
-    "etcdserver: no leader",
-    "etcdserver: too many requests",
-    "etcdserver: request is too large",
-    "there is no connection available",
-];
+const REFUSALS: [&str; 3] =
+    ["etcdserver: no leader", "etcdserver: too many requests", "etcdserver: request is too large"];
+/// After this error, etcd's Go client sends even a write again.
+const NOT_BEGUN: &str = "there is no connection available";
 
 #[derive(Clone)]
 pub struct Connection {
@@ -36,13 +34,15 @@ pub struct Connection {
     pub deaths: watch::Receiver<()>,
     /// Set once it takes no new calls. Those under way, such as a watch, may keep it open for ever.
     pub is_spent: watch::Sender<bool>,
+    /// Whether to tell the server that a call which it has not begun will be sent again.
+    pub sends_again: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("not sent: connection closed")]
     NotSent(#[source] h2::Error),
-    #[error("not taken: the server is stopping")]
+    #[error("not taken: the server asked for a new connection")]
     TurnedAway,
     #[error("connection lost")]
     Lost(#[from] h2::Error),
@@ -53,6 +53,11 @@ pub enum Error {
 }
 
 impl Connection {
+    /// For a call that is made only once.
+    pub fn without_retries(&self) -> Self {
+        Self { sends_again: false, ..self.clone() }
+    }
+
     pub async fn call<Response: Message + Default>(
         &self,
         method: &'static str,
@@ -61,7 +66,7 @@ impl Connection {
     ) -> Result<Response, Error> {
         let (response, _) = self.send(method, id, request, true)?;
 
-        // A server that is stopping says which calls it never took.
+        // With GOAWAY, a server says which calls it never took.
         let was_turned_away = |error: &h2::Error| {
             error.is_go_away() && error.is_remote() && error.reason() == Some(h2::Reason::NO_ERROR)
         };
@@ -110,6 +115,12 @@ impl Connection {
             .header("te", const { http::HeaderValue::from_static("trailers") })
             .body(())
             .expect("the origin is a whole URI");
+        if self.sends_again {
+            let headers = head.headers_mut();
+            headers
+                .insert("user-agent", const { http::HeaderValue::from_static("blindlog-bench") });
+            headers.insert("client-api-version", const { http::HeaderValue::from_static("3.6") });
+        }
         if let Some(id) = id {
             let id = id.to_string().try_into().expect("a UUID is ASCII");
             head.headers_mut().insert("blindlog-request-id", id);
@@ -166,7 +177,8 @@ impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         let reason = error.to_string();
         match error {
-            Error::NotSent(_) | Error::TurnedAway => Self::Refused(reason),
+            Error::NotSent(_) | Error::TurnedAway => Self::NotBegun(reason),
+            Error::Status(status) if status.message() == NOT_BEGUN => Self::NotBegun(reason),
             Error::Status(status) if REFUSALS.contains(&status.message()) => Self::Refused(reason),
             Error::Status(_) | Error::Lost(_) => Self::Unknown(reason),
             Error::Malformed => Self::Garbled(reason),

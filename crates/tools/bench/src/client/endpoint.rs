@@ -71,15 +71,34 @@ impl Endpoint {
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     ) -> anyhow::Result<(Connection, JoinHandle<()>)> {
-        let (sender, driver) = h2::client::Builder::new()
+        let (sender, mut driver) = h2::client::Builder::new()
             .initial_window_size(WINDOW_BYTES)
             .initial_connection_window_size(WINDOW_BYTES)
             .handshake(stream)
             .await?;
+        // Like gRPC, it uses a connection only once the server has spoken.
+        let mut pings = driver.ping_pong().expect("taken once");
+        tokio::select! {
+            biased;
+            ended = &mut driver => {
+                ended?;
+                anyhow::bail!("the server closed the connection");
+            }
+            pong = pings.ping(h2::Ping::opaque()) => { pong?; }
+        }
         // If the connection fails, each call on it is told why.
         let task = tokio::spawn(async { drop(driver.await) });
         let (deaths, is_spent) = (self.deaths.subscribe(), watch::Sender::new(false));
-        Ok((Connection { origin: self.origin.clone(), sender, deaths, is_spent }, task))
+        Ok((
+            Connection {
+                origin: self.origin.clone(),
+                sender,
+                deaths,
+                is_spent,
+                sends_again: false,
+            },
+            task,
+        ))
     }
 }
 

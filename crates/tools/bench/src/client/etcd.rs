@@ -40,7 +40,7 @@ pub async fn probe(connection: &Connection) -> Result<(), call::Error> {
 pub async fn is_level(connection: &Connection, prefix: &str, patient: u64) -> bool {
     let (key, range_end) = patient_range(patient, prefix);
     let request = RangeRequest { key, range_end, count_only: true, ..Default::default() };
-    connection.call::<RangeResponse>(RANGE, None, request).await.is_ok()
+    connection.without_retries().call::<RangeResponse>(RANGE, None, request).await.is_ok()
 }
 
 /// Serializable, since no other range may span shards.
@@ -54,7 +54,7 @@ pub async fn count(
     let (key, range_end) = (format!("{prefix}{from:016x}").into(), format!("{prefix}{end}").into());
     let request =
         RangeRequest { key, range_end, count_only: true, serializable: true, ..Default::default() };
-    Ok(connection.call::<RangeResponse>(RANGE, None, request).await?.count as u64)
+    Ok(connection.without_retries().call::<RangeResponse>(RANGE, None, request).await?.count as u64)
 }
 
 pub struct Exchange<'a> {

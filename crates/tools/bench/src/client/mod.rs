@@ -1,4 +1,4 @@
-//! An etcd client with many connections, which sends each request once at most.
+//! An etcd client with many connections, which sends a request again only if no server has begun it.
 
 mod call;
 mod endpoint;
@@ -9,7 +9,7 @@ mod watch;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::Args;
 use crate::operation::{Failure, Operation, Outcome};
@@ -17,6 +17,9 @@ use crate::record::OperationId;
 pub use call::Connection;
 use pool::Pool;
 pub use watch::Watch;
+
+/// As in etcd's Go client.
+const RETRY_PAUSE: Duration = Duration::from_millis(25);
 
 pub struct Client {
     pool: Pool,
@@ -57,13 +60,24 @@ impl Client {
 
     pub async fn perform(&self, id: OperationId, operation: Operation) -> Outcome {
         let deadline = Instant::now() + self.timeout;
-        let connection = timeout_at(deadline, self.pool.connection(id))
-            .await
-            .map_err(|_| Failure::Refused("not sent: no endpoint answers".into()))?;
-        let (connection, prefix, sends_ids) = (&*connection, &*self.prefix, self.sends_ids);
-        let exchange = etcd::Exchange { connection, prefix, id, sends_ids };
-        timeout_at(deadline, exchange.perform(operation))
-            .await
-            .map_err(|_| Failure::Unknown("timed out".into()))?
+        let (mut turn, mut is_repeated) = (id, false);
+        loop {
+            let connection = timeout_at(deadline, self.pool.connection(turn))
+                .await
+                .map_err(|_| Failure::Refused("not sent: no endpoint answers".into()))?;
+            let (connection, prefix, sends_ids) = (&*connection, &*self.prefix, self.sends_ids);
+            let exchange = etcd::Exchange { connection, prefix, id, sends_ids };
+            let outcome = timeout_at(deadline, exchange.perform(operation))
+                .await
+                .map_err(|_| Failure::Unknown("timed out".into()))?;
+            let Err(Failure::NotBegun(reason)) = outcome else { return outcome };
+            if Instant::now() + 2 * RETRY_PAUSE > deadline {
+                return Err(Failure::Refused(reason));
+            }
+            if std::mem::replace(&mut is_repeated, true) {
+                sleep(RETRY_PAUSE).await;
+            }
+            turn += 1;
+        }
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 use super::call::Connection;
@@ -23,19 +23,22 @@ type Seat = Option<Arc<Connection>>;
 
 pub struct Pool {
     seats: Vec<watch::Receiver<Seat>>,
+    endpoints: Arc<Endpoints>,
 }
 
 struct Endpoints {
     all: Vec<Endpoint>,
     alive: watch::Sender<Vec<bool>>,
     keepalive: Duration,
+    connected: Notify,
 }
 
 impl Pool {
     /// Its tasks last as long as the runtime.
     pub async fn open(all: Vec<Endpoint>, args: &Args) -> anyhow::Result<Self> {
         let alive = watch::Sender::new(first_contact(&all).await?);
-        let endpoints = Arc::new(Endpoints { all, alive, keepalive: args.keepalive });
+        let endpoints =
+            Arc::new(Endpoints { all, alive, keepalive: args.keepalive, connected: Notify::new() });
         for index in 0..endpoints.all.len() {
             tokio::spawn(Arc::clone(&endpoints).keep_probing(index));
         }
@@ -44,11 +47,11 @@ impl Pool {
             tokio::spawn(Arc::clone(&endpoints).keep_connected(number, seat));
             occupant
         });
-        let pool = Self { seats: seats.collect() };
+        let pool = Self { seats: seats.collect(), endpoints };
 
         let all_connected = async {
-            for number in 0..pool.seats.len() {
-                pool.connection(number as u64).await;
+            for mut seat in pool.seats.iter().cloned() {
+                _ = seat.wait_for(Option::is_some).await;
             }
         };
         timeout(args.timeout + FIRST_CONTACT_TIMEOUT, all_connected)
@@ -57,14 +60,19 @@ impl Pool {
         Ok(pool)
     }
 
-    /// Takes the connections in turn, waiting for one that is on the move.
+    /// Takes the connections in turn. The others share the turns of one that is not ready.
     pub async fn connection(&self, turn: u64) -> Arc<Connection> {
-        let mut seat = self.seats[(turn % self.seats.len() as u64) as usize].clone();
+        let (turn, count) = (turn as usize, self.seats.len());
+        if let Some(connection) = &*self.seats[turn % count].borrow() {
+            return Arc::clone(connection);
+        }
         loop {
-            if let Some(connection) = &*seat.borrow_and_update() {
-                return Arc::clone(connection);
+            let connected = self.endpoints.connected.notified();
+            let ready = Vec::from_iter(self.seats.iter().filter_map(|seat| seat.borrow().clone()));
+            if let Some(index) = (turn / count + turn % count).checked_rem(ready.len()) {
+                return Arc::clone(&ready[index]);
             }
-            seat.changed().await.expect("a seat's task never ends");
+            connected.await;
         }
     }
 }
@@ -112,7 +120,9 @@ impl Endpoints {
                 match self.all[index].dial().await {
                     Ok((connection, task)) => {
                         let mut is_spent = connection.is_spent.subscribe();
+                        let connection = Connection { sends_again: true, ..connection };
                         seat.send_replace(Some(Arc::new(connection)));
+                        self.connected.notify_waiters();
                         tokio::select! {
                             _ = task => {}
                             _ = is_spent.wait_for(|&is| is) => {}

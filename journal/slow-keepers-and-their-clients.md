@@ -13,7 +13,7 @@ etcd's Go client takes its ready connections in turn, and has no health check. S
 | Ask the other keepers whether they see that name and address | Several programs may share both. |
 | See whether calls arrive the moment that a held connection opens | A busy client of three keepers looks the same. |
 | Refuse every call | The refusal waits for the stall too. |
-| **Refuse a few calls, and see whether they come back** | Chosen. A lone client is never sent GOAWAY, and pays 25 ms on six calls a minute. |
+| **Refuse a few calls, and see whether they come back** | Chosen. A lone client is not sent GOAWAY, and pays 25 ms on six calls a minute. |
 
 A refused stream would work for every gRPC library, but only once, and only up to 256 KiB. So other languages are left alone.
 
@@ -36,6 +36,9 @@ A leader that committed 32 MiB/s asked for no trial. That rule is gone. What kee
 A capped disk still took 1.8 to 2.9 s to replace in the simulator, because a standby's sync lets writes commit, and probes pass the leader's backlog. Counting the wait of every entry made that 1.4 s, but started trials on equal disks, and `a_small_write_passes_the_large_ones_of_its_client_all_the_way` failed.
 Only the wait of entries that have already committed counts now, which equal disks hardly have.
 
+On real processes at 4,500 writes/s, a leader with half a disk gave way after 1.1 s. It had taken 11 s at 6,000. In `story::capacities`, 79 of 80 capped disks and links under 0.3 to 100 MB/s lost the lead within 3 s.
+One link, at 57% of 12 MB/s, did not, and that was not traced. With all keepers capped alike, the lead stayed in 40 of 40, and no keeper was shedding at the end. The thousand seeds of equal machines were not run.
+
 ## The trials stay
 
 The aim was one record of health in place of the probe, the trials and the bottleneck, at half the size. It was not reached: `ranking/` is as large as before.
@@ -47,8 +50,12 @@ The backup's choice, the hedge and the throttle keep their own measures too.
 
 ## Overload
 
-"The server is stopping" was `bench`'s text for any GOAWAY, and `bench` went on using a connection that had had one. The GOAWAYs came from the keepalive: 612 in one flood of 10 s, all for a ping that waited behind requests.
-A connection that has had its turn is woken later, so it seemed to have no work. Unread bytes now count as our own delay, and so does the time in which requests keep arriving.
+"The server is stopping" was `bench`'s text for any GOAWAY, and `bench` went on using a connection that had had one. The GOAWAYs came from the keepalive: 612 in one flood of 10 s, all for a late ping.
+
+We guessed that the ping's answer waited behind requests, so unread bytes and requests that keep arriving now excuse it. **No gain from that was shown.** A flood still got 274 GOAWAYs afterwards.
+With three cores for the load and one for the nodes there were none, before or after. So the late side was probably the flooding client, which cannot be told from a stalled connection. GOAWAY fails no call of a client that follows it.
+
+The aim of 90% of the best rate is missed when the nodes lack CPU: most of the flood's calls time out before they are read, as in [SL9](bugs/an-overload-without-cpu.md).
 
 Another name's calls are not refused beside a flood, but miss the aim of twice their usual time. On two cores their medians went from 37 to 125 ms for writes, and from 8 to 71 for reads. The budget alone allows 50 ms beyond the quickest commit.
 

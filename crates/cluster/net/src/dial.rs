@@ -31,6 +31,8 @@ use crate::tls::Credentials;
 use crate::{Error, Identity, Peer, Result, Sender, hedge, lives, pki, silence};
 
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
+/// Between two of all the links for forwarded calls.
+const CALLS_REDIAL_SPACING: Duration = Duration::from_millis(2);
 /// The directory also goes to former members, most of which are gone for good.
 const DIRECTORY_REDIAL_PAUSE: Duration = Duration::from_millis(400);
 /// An acceptor that ends each link as soon as it opens would cost a handshake and a new session
@@ -169,8 +171,23 @@ async fn redial<In: Message>(
         if outbox.allowance().is_some_and(Allowance::are_calls_costly) {
             tokio::time::sleep_until(called + COSTLY_CALL_INTERVAL).await;
         }
-        tokio::time::sleep(if is_quiet { DIRECTORY_REDIAL_PAUSE } else { REDIAL_PAUSE }).await;
+        match topic {
+            Topic::Shard(_) => tokio::time::sleep(REDIAL_PAUSE).await,
+            Topic::Directory => tokio::time::sleep(DIRECTORY_REDIAL_PAUSE).await,
+            Topic::Calls => _ = tokio::join!(tokio::time::sleep(REDIAL_PAUSE), await_turn()),
+        }
     }
+}
+
+/// When a site is lost, a keeper that calls every shard has hundreds of links to dial again.
+async fn await_turn() {
+    static LAST_TURN: Mutex<Option<Instant>> = Mutex::new(None);
+    let turn = {
+        let (mut last, now) = (LAST_TURN.lock(), Instant::now());
+        let turn = last.map_or(now, |last| now.max(last + CALLS_REDIAL_SPACING));
+        *last.insert(turn)
+    };
+    tokio::time::sleep_until(turn).await;
 }
 
 /// How many connections make up a link to a node of that role.

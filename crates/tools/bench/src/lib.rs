@@ -28,6 +28,7 @@ mod sweep;
 mod tally;
 mod value_size;
 mod watchers;
+mod window;
 mod workload;
 
 use anyhow::ensure;

@@ -21,8 +21,9 @@ use crate::progress::Progress;
 use crate::record::{Key, OperationId, RECORDS_PER_PATIENT, patients_for};
 use crate::report::Sweep;
 use crate::selection::Selection;
+use crate::window::Window;
 
-/// A sweep keeps about this much in flight: enough for 1 GB/s at a round trip of 30 ms.
+/// A sweep keeps at most this much in flight: enough for 1 GB/s at a round trip of 30 ms.
 const IN_FLIGHT_BYTES: u64 = 32 << 20;
 const IN_FLIGHT_MAX: usize = 1024;
 /// Up to this size, a patient's records are loaded in one transaction.
@@ -108,6 +109,7 @@ impl Sweeper<'_> {
         let request_bytes = self.args.value_size.bytes_mean() * usize::from(RECORDS_PER_PATIENT);
         let in_flight_bytes = IN_FLIGHT_BYTES.min(self.args.memory.0) as usize;
         let in_flight_max = (in_flight_bytes / request_bytes).clamp(16, IN_FLIGHT_MAX);
+        let window = Arc::new(Window::new(in_flight_max, self.args.timeout / 10));
         let progress = Progress::new(name, total, "requests");
         let (start, mut answered_at, mut shown) = (Instant::now(), Instant::now(), 0);
         let (mut answered, mut records, mut records_from_run) = (0, 0, 0);
@@ -122,11 +124,12 @@ impl Sweeper<'_> {
                 };
                 let (client, told, number) =
                     (self.client.clone(), last_failure.clone(), next_number);
+                let window = window.clone();
                 unsaved.insert(number);
                 next_number += 1;
                 in_flight.spawn(async move {
                     let note = |failure: &Failure| *told.lock() = failure.to_string();
-                    let attempt = || client.perform(id, operation).inspect_err(note);
+                    let attempt = || window.pass(client.perform(id, operation)).inspect_err(note);
                     (number, id, operation, insist(attempt).await)
                 });
             }

@@ -5,3 +5,4 @@
 - [membership](../membership.md): changing the members through consensus, which replaced that.
 - [shards-on-machines](../shards-on-machines.md): one shard against its links, and ten machines to eighty.
 - [ending-leases](../ending-leases.md): numbered grants, and steps that the leader finishes from stored rows.
+- [hundreds-of-nodes](../hundreds-of-nodes.md): a few neighbours and links on demand, and why loads gave up.

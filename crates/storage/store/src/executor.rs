@@ -129,7 +129,8 @@ pub struct Standing {
     pub dropped_history_bytes: u64,
     pub(crate) owed_bytes: u64,
     pub(crate) wanted_below: Slot,
-    pub(crate) is_in_mid_chunk: bool,
+    /// The chunks below this slot are finished.
+    pub(crate) cursor: Slot,
 }
 
 /// A run's batches and their replies, before they are encoded.
@@ -254,7 +255,7 @@ impl Executor {
             dropped_history_bytes: self.dropped_history_bytes,
             owed_bytes: pacer.owed_bytes(),
             wanted_below: pacer.wanted_below(),
-            is_in_mid_chunk: self.rewriter.is_busy(),
+            cursor: pacer.cursor(),
         }
     }
 

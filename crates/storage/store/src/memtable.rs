@@ -20,6 +20,9 @@ use crate::{Progress, Row};
 
 /// A run is merged with the newer ones once they are this many times its size.
 const MERGE_RATIO: usize = 3;
+/// Each large merge misses the processor's cache for every row. With this a row takes part in two before
+/// a checkpoint, and not four, and a lookup probes about three more runs.
+const LARGE_MERGE_RATIO: usize = 7;
 
 /// Some 1,500 rows. Merging a few runs below this size takes well under a millisecond.
 const LARGE_RUN_BYTES: usize = 64 << 10;
@@ -143,7 +146,8 @@ impl Memtable {
         let (mut newer_bytes, mut from) = (0, None);
         for position in among.clone().rev() {
             let bytes = self.runs[position].bytes.len();
-            if newer_bytes >= MERGE_RATIO * bytes {
+            let ratio = if bytes < LARGE_RUN_BYTES { MERGE_RATIO } else { LARGE_MERGE_RATIO };
+            if newer_bytes >= ratio * bytes {
                 from = Some(position);
             }
             newer_bytes += bytes;

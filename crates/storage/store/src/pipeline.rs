@@ -98,7 +98,7 @@ impl Pipeline {
     }
 
     /// The run takes no further command once [`Ran::spent_bytes`] has reached `credit_bytes`, so it
-    /// may take none. Only one job that has a chunk may be out at a time.
+    /// may take none.
     pub fn job(&mut self, work: Work, credit_bytes: u64) -> RunJob {
         self.newest = Moment {
             job: self.newest.job + 1,
@@ -115,6 +115,9 @@ impl RunJob {
     pub fn run(self) -> Result<Ran> {
         let Self { shared, made, mut work, in_flight, credit_bytes } = self;
         let rows = work.look_up(&*shared.machine, in_flight)?;
+        if let Some(chunk) = &mut work.chunk {
+            chunk.judge_again(&work.committed)?;
+        }
 
         let mut guard = shared.in_order.lock();
         let InOrder { executor, turns, spent_bytes, newest } = &mut *guard;

@@ -251,10 +251,7 @@ impl Proposer {
         let (Run { mut writes, began_at, .. }, ran) = self.runs.take_next()?;
         let (first, batches) = (cx.log.end(), ran.batches);
         self.standing = ran.standing;
-        // What is owed would still include a chunk that is out.
-        if !self.runs.has_chunk() {
-            self.gc_scanner.consult(&self.standing);
-        }
+        self.gc_scanner.consult(&self.standing);
         self.queue.charge(&writes, ran.work_done);
         self.cold.take_from(&mut writes, &ran.passed_over, ran.lacking, cx.now);
         answer_refused(&mut writes, &ran.refused, ballot, cx.out);
@@ -359,7 +356,10 @@ impl Proposer {
         let end = self.pass_limit.end(committed, slowest, silence * 2, cx.now);
         let can_wait = !room.is_critical && self.standing.pass_can_wait(cx.log.tail_bytes());
         self.gc_scanner.stop_at(if can_wait { end } else { Slot::LIMIT });
-        let has_chunk = room.bytes > 0 && !self.runs.has_chunk() && self.gc_scanner.has_chunk();
+        // Where room is short, what one chunk has freed decides whether there is a next.
+        self.gc_scanner.overlap_within(if can_wait { credit_bytes - self.runs.bytes() } else { 0 });
+        let has_chunk = room.bytes > 0 && self.gc_scanner.has_chunk();
+        let has_full_chunk = has_chunk && self.gc_scanner.has_full_chunk();
         let turn = self.throttle.next_turn(self.writes_queued(cx));
         let holds_clients = self.standing.clients_must_wait(cx.log.tail_bytes()) && room.bytes > 0;
         let admissible = if holds_clients {
@@ -372,7 +372,8 @@ impl Proposer {
         // A lone write goes at once. Under load, a batch gathers for one interval, or until it is full.
         let has_work = admissible > 0 && !self.queue.is_empty();
         // A chunk goes along with it: a run of its own would cost every acceptor another sync.
-        let pause = if admissible == 0 && has_chunk
+        let pause = if has_full_chunk
+            || admissible == 0 && has_chunk
             || has_work && self.queue.bytes() >= tuning.batch_bytes_max.min(share_bytes)
         {
             Duration::ZERO
@@ -388,7 +389,7 @@ impl Proposer {
         } else {
             HOUSEKEEPING_INTERVAL
         };
-        let is_wanted = has_work || self.runs.is_empty();
+        let is_wanted = has_work || has_full_chunk || self.runs.is_empty();
         if !is_wanted || !cx.out.is_due(turn.at.max(self.executed_at + pause), cx.now) {
             return match () {
                 () if self.queue.is_empty() => Awaited::Clients,

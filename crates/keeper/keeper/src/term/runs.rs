@@ -27,7 +27,6 @@ pub(super) struct Run {
     /// The executor may leave some of these for a later run.
     pub writes: Vec<Queued>,
     pub began_at: Duration,
-    pub has_chunk: bool,
     bytes: usize,
     /// Of the membership when it began.
     version: u64,
@@ -49,10 +48,6 @@ impl Runs {
 
     pub fn is_full(&self) -> bool {
         self.out.len() >= RUNS_MAX
-    }
-
-    pub fn has_chunk(&self) -> bool {
-        self.out.values().any(|run| run.has_chunk)
     }
 
     pub fn versions(&self) -> impl Iterator<Item = u64> {
@@ -82,7 +77,7 @@ impl Runs {
     ) {
         let bytes = writes.iter().map(|it| it.write.weight()).sum();
         let version = leader.membership().version;
-        let run = Run { writes, began_at: cx.now, has_chunk: work.chunk.is_some(), bytes, version };
+        let run = Run { writes, began_at: cx.now, bytes, version };
         let job = self.next_job;
         self.next_job += 1;
         self.out.insert(job, run);

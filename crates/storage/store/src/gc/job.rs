@@ -16,6 +16,8 @@ use crate::{Error, Result, Row, Snapshot};
 
 /// The executor looks at each row of a chunk once more; this keeps that to a few milliseconds.
 pub(crate) const CHUNK_ROWS_MAX: usize = 4096;
+/// One for each step of the [`Pipeline`](crate::Pipeline).
+pub(crate) const CHUNKS_OUT_MAX: usize = 3;
 /// A row takes 250 bytes while it waits, however small it is in the log.
 const READ_ROWS_MAX: usize = 8 * CHUNK_ROWS_MAX;
 
@@ -101,29 +103,41 @@ fn judge(
     live: Option<Arc<LiveRows>>,
 ) -> Result<Vec<Chunk>> {
     let rows = || chunks.iter().flat_map(|chunk| &chunk.rows);
-    let are_vouched_for = match live {
-        Some(live) => live.vouch_for(&chunks, committed)?,
-        None => vec![false; rows().count()],
+    let verdicts = match live {
+        Some(live) => live.judge(&chunks, committed)?,
+        None => vec![None; rows().count()],
     };
-    let doubtful = || rows().zip(&are_vouched_for).filter(|it| !it.1).map(|it| it.0);
+    let doubtful = || rows().zip(&verdicts).filter(|it| it.1.is_none()).map(|it| it.0);
     let present = committed.get_all(&Vec::from_iter(doubtful().map(|old| &old.key[..])))?;
     // Such a row would pass for the one that replaced the write, and both would be trimmed.
     let mut pairs = doubtful().zip(&present);
     if pairs.any(|(old, row)| row.as_ref().is_some_and(|row| row.is_before(old.slot))) {
         return committed.shared.watch(Err(Error::damaged("the index has missed a write")));
     }
-    let (mut are_vouched_for, mut present) = (are_vouched_for.into_iter(), present.into_iter());
+    let (mut verdicts, mut present) = (verdicts.into_iter(), present.into_iter());
     for chunk in &mut chunks {
         chunk.rows.retain_mut(|old| {
             old.judged_at = committed.applied();
-            are_vouched_for.next() == Some(true)
-                || present.next().flatten().is_some_and(|row| row.is_from(old.slot))
+            let looked_up = || present.next().flatten().is_some_and(|row| row.is_from(old.slot));
+            verdicts.next().flatten().unwrap_or_else(looked_up)
         });
     }
     Ok(chunks)
 }
 
 impl Chunk {
+    /// Drops the rows that have died since they were judged. That needs no order, and leaves the
+    /// executor only the slots after `committed` to search.
+    pub(crate) fn judge_again(&mut self, committed: &Snapshot) -> Result<()> {
+        let holds = |old: &OldRow| committed.still_holds(&old.key, old.slot, old.judged_at);
+        let mut verdicts = self.rows.iter().map(holds).collect::<Result<Vec<_>>>()?.into_iter();
+        self.rows.retain_mut(|old| {
+            old.judged_at = old.judged_at.max(committed.applied());
+            verdicts.next().expect("one for each row")
+        });
+        Ok(())
+    }
+
     pub(crate) fn extend(&mut self, next: Self) {
         self.slots.end = next.slots.end;
         self.bytes += next.bytes;

@@ -1,19 +1,22 @@
 //! [`LiveRows`] spare a pass over the headers its lookups, each of which is a random read in a large store.
 //!
 //! One scan of the index marks where in the log each row lies. A marked row still lives unless its key
-//! has been written since, which a filter of the later headers tells. Any other row is looked up as
-//! usual. So the marks never make cleaning drop a row.
+//! has been written since, which a filter of the later headers tells. A row without a mark is dead.
+//! That is believed only if the scan added up to the log's totals, and each mark of the slot fits a row
+//! of its header. Any other row is looked up as usual.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use paxos::Slot;
 
 use super::job::{Chunk, OldRow};
 use crate::row::Body;
+use crate::totals::Totals;
 use crate::{PARTS_PER_STEP, Result, Snapshot, batch};
 
 /// A bit stands for so many bytes of a header. Few rows are shorter, and those that share a bit are looked up.
@@ -53,6 +56,8 @@ pub struct Marking {
     next_key: Option<Bytes>,
     rows: LiveRows,
     marks_bytes: usize,
+    /// Of the rows so far.
+    sum: Totals,
 }
 
 impl RewrittenSlots {
@@ -92,21 +97,30 @@ impl Marking {
             next_key: Some(Bytes::new()),
             rows,
             marks_bytes: 0,
+            sum: Totals::default(),
         }
     }
 
     /// Some tens of milliseconds' worth. `present` is a newer snapshot, or the same.
     pub(crate) fn step(&mut self, present: &Snapshot) -> Result<()> {
         let from = self.next_key.take().expect("it is not done");
-        let slots = self.rows.first..self.rows.end();
-        let (parts, next_key) = self.snapshot.scan_step(&from, PARTS_PER_STEP, |_, row| {
+        let (parts, next_key) = self.snapshot.scan_step(&from, PARTS_PER_STEP, |key, row| {
             let Body::Logged(place) = row.body else { return Ok(None) };
-            Ok(slots.contains(&place.slot).then(|| (place.slot - slots.start, place.offset)))
+            Ok(Some((place.slot, place.offset, row.footprint(key))))
         })?;
-        for (number, offset) in parts.into_iter().flatten() {
-            self.mark(number as usize, (offset / BYTES_PER_BIT) as usize);
+        let trim = self.snapshot.trim();
+        for (slot, offset, footprint) in parts.into_iter().flatten().filter(|it| it.0 >= trim) {
+            self.sum.replace(Default::default(), footprint);
+            if slot >= self.rows.first {
+                self.mark((slot - self.rows.first) as usize, (offset / BYTES_PER_BIT) as usize);
+            }
         }
         self.next_key = next_key;
+        let bytes = |totals: &Totals| (totals.live_bytes, totals.value_bytes);
+        if self.is_done() && bytes(&self.sum) != bytes(&self.snapshot.state.mark.totals) {
+            tracing::warn!("a scan of the index differs from the log's totals, and is not used");
+            self.rows.marks.clear();
+        }
         if !self.rows.follow(present)? {
             self.rows.marks.clear();
         }
@@ -146,28 +160,36 @@ impl LiveRows {
         self.first + self.marks.len() as u64
     }
 
-    /// For each row of `chunks`, which have all the puts of one entry each, whether it surely lives in `committed`.
-    pub fn vouch_for(&self, chunks: &[Chunk], committed: &Snapshot) -> Result<Vec<bool>> {
+    /// For each row of `chunks`, which have all the puts of one entry each, whether it lives in
+    /// `committed`. None if that takes a lookup.
+    pub fn judge(&self, chunks: &[Chunk], committed: &Snapshot) -> Result<Vec<Option<bool>>> {
         let has_followed = self.follow(committed)?;
-        let bit_of = |old: &OldRow| old.offset / BYTES_PER_BIT;
-        let mut are_alive = Vec::new();
-        for Chunk { rows, .. } in chunks {
-            are_alive.extend(rows.iter().enumerate().map(|(at, old)| {
+        let bit_of = |old: &OldRow| (old.offset / BYTES_PER_BIT) as usize;
+        let mut verdicts = Vec::new();
+        for Chunk { slots, rows, .. } in chunks {
+            let number = slots.start.0.checked_sub(self.first.0);
+            let is_marked = |words: &[u64], bit: usize| {
+                words.get(bit / 64).is_some_and(|word| word >> (bit % 64) & 1 == 1)
+            };
+            let fit_rows = |words: &&Vec<u64>| {
+                let marked = rows.iter().map(bit_of).dedup().filter(|&bit| is_marked(words, bit));
+                marked.count() == words.iter().map(|word| word.count_ones() as usize).sum()
+            };
+            let words = number.and_then(|it| self.marks.get(it as usize)).filter(fit_rows);
+            verdicts.extend(rows.iter().enumerate().map(|(at, old)| {
+                if !is_marked(words?, bit_of(old)) {
+                    return Some(false);
+                }
                 let mut neighbours =
                     [at.wrapping_sub(1), at + 1].into_iter().filter_map(|it| rows.get(it));
                 let (word, bit) = self.place_in_filter(&old.key);
-                has_followed
-                    && self.is_marked(old.slot, bit_of(old) as usize)
+                let is_alive = has_followed
                     && neighbours.all(|it| bit_of(it) != bit_of(old))
-                    && word.load(Relaxed) & bit == 0
+                    && word.load(Relaxed) & bit == 0;
+                is_alive.then_some(true)
             }));
         }
-        Ok(are_alive)
-    }
-
-    fn is_marked(&self, slot: Slot, bit: usize) -> bool {
-        let words = slot.0.checked_sub(self.first.0).and_then(|it| self.marks.get(it as usize));
-        words.and_then(|it| it.get(bit / 64)).is_some_and(|word| word >> (bit % 64) & 1 == 1)
+        Ok(verdicts)
     }
 
     fn place_in_filter(&self, key: &[u8]) -> (&AtomicU64, u64) {

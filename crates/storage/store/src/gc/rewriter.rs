@@ -2,9 +2,12 @@
 //! again, and moves the trim point past them. A value stays where it is, unless a
 //! [`Pass::Values`](crate::Pass::Values) wants it dealt afresh.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-use super::job::Chunk;
+use paxos::Slot;
+
+use super::job::{CHUNKS_OUT_MAX, Chunk};
 use super::live_rows::RewrittenSlots;
 use super::pacer::{Pacer, Run};
 use crate::cold_rows::ColdRows;
@@ -25,8 +28,9 @@ pub(crate) struct Rewriter {
     pub pacer: Pacer,
     pub rewritten: RewrittenSlots,
     options: Options,
-    /// The rest of a chunk whose values are being dealt afresh.
-    unfinished: Option<Chunk>,
+    /// By first slot: the rest of a chunk whose values are being dealt afresh, and chunks that came
+    /// before an earlier one was finished.
+    waiting: BTreeMap<Slot, Chunk>,
     cold: ColdRows,
     redeal_credit_bytes: i64,
     last_run: Option<SystemTime>,
@@ -41,17 +45,12 @@ impl Rewriter {
             pacer,
             rewritten: RewrittenSlots::default(),
             options,
-            unfinished: None,
+            waiting: BTreeMap::new(),
             cold: ColdRows::default(),
             redeal_credit_bytes: 0,
             last_run: None,
             tight_for: Duration::ZERO,
         }
-    }
-
-    /// Whether it must not be given another chunk yet.
-    pub fn is_busy(&self) -> bool {
-        self.unfinished.is_some()
     }
 
     /// Follows each run of clients' commands. Returns the batches that it has added to `tx`.
@@ -62,17 +61,22 @@ impl Rewriter {
         has_room: bool,
         tx: &mut Transaction,
     ) -> Result<Vec<Draft>> {
-        assert!(chunk.is_none() || !self.is_busy());
+        self.waiting.extend(chunk.map(|it| (it.slots.start, it)));
+        assert!(self.waiting.len() <= CHUNKS_OUT_MAX);
         self.pacer.count(run);
         self.earn_credit(run);
         tx.allow_garbage(self.pacer.budget(run.after).garbage_bytes_max);
         let mut batches = Vec::new();
-        if let Some(chunk) = chunk.or(self.unfinished.take_if(|_| has_room)) {
-            let first_own = tx.slot() + u64::from(tx.open_bytes() > 0);
-            self.rewrite_chunk(chunk, run, tx, &mut batches)?;
-            (first_own.0..tx.slot().0).for_each(|slot| self.rewritten.note(paxos::Slot(slot)));
+        while has_room && let Some(mut chunk) = self.waiting.remove(&self.pacer.cursor()) {
+            let (first_own, earlier) = (tx.slot() + u64::from(tx.open_bytes() > 0), batches.len());
+            self.rewrite_chunk(&mut chunk, run, tx, &mut batches)?;
+            (first_own.0..tx.slot().0).for_each(|slot| self.rewritten.note(Slot(slot)));
             meters::cleaned_bytes(self.options.shard.0)
-                .inc_by(batches.iter().map(|it| it.bytes() as u64).sum());
+                .inc_by(batches[earlier..].iter().map(|it| it.bytes() as u64).sum());
+            if !chunk.rows.is_empty() {
+                self.waiting.insert(chunk.slots.start, chunk);
+                break;
+            }
         }
         self.pacer.squeeze(run, tx.totals(), tx.slot());
         Ok(batches)
@@ -94,9 +98,10 @@ impl Rewriter {
         self.redeal_credit_bytes = self.redeal_credit_bytes.saturating_add(earned as i64).min(most);
     }
 
+    /// Leaves in `chunk` the rows that must wait for the pace of values.
     fn rewrite_chunk(
         &mut self,
-        mut chunk: Chunk,
+        chunk: &mut Chunk,
         run: Run,
         tx: &mut Transaction,
         batches: &mut Vec<Draft>,
@@ -133,7 +138,7 @@ impl Rewriter {
             // Each keeper would store the new copy, also of a value that it had no room for.
             tx.rewrite(old, is_redealt && !run.lacks_room_for_values)?;
         }
-        let trim = if chunk.rows.is_empty() { self.pacer.advance(&chunk) } else { None };
+        let trim = if chunk.rows.is_empty() { self.pacer.advance(chunk) } else { None };
         if let Some((to, bytes)) = trim {
             tx.trim(to, bytes);
         }
@@ -143,8 +148,7 @@ impl Rewriter {
         let (after, trimmed) = (tx.totals(), trim.map_or(0, |(_, bytes)| bytes));
         self.pacer
             .count_rewritten((after.log_bytes + trimmed).saturating_sub(before.log_bytes), after);
-        self.unfinished = Some(chunk).filter(|chunk| !chunk.rows.is_empty());
-        if self.unfinished.is_none() {
+        if chunk.rows.is_empty() {
             self.cold = ColdRows::default();
         }
         Ok(())

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use paxos::Slot;
 
-use super::job::{CHUNK_ROWS_MAX, Chunk, ScanJob, Scanned, Task};
+use super::job::{CHUNK_ROWS_MAX, CHUNKS_OUT_MAX, Chunk, ScanJob, Scanned, Task};
 use super::live_rows::{LiveRows, Marking, RewrittenSlots};
 use crate::{Executor, Pass, Reader, Snapshot, Standing};
 
@@ -22,16 +22,16 @@ const READY_JOBS_MAX: u64 = 12;
 const JUDGING_JOBS_MAX: usize = 8;
 /// What was read is judged in jobs of about this many rows.
 const JUDGED_ROWS: usize = CHUNK_ROWS_MAX / 2;
-/// No more are judged while this many wait. The executor seeks each in all that was written since.
-const READY_ROWS_MAX: usize = 2 * CHUNK_ROWS_MAX;
+/// No more are judged while this many wait. Each is sought again in all that was written since.
+const READY_ROWS_MAX: usize = (1 + CHUNKS_OUT_MAX) * CHUNK_ROWS_MAX;
 
-/// Belongs to one executor, which must be given every chunk that is taken, in order.
+/// Belongs to one executor, which must be given every chunk that is taken.
 pub struct Scanner {
     reader: Reader,
     gc_job_bytes: u64,
     /// Where the next reading begins. None while one is under way.
     next: Option<Slot>,
-    /// As the executor last said, less the chunks taken since.
+    /// As the executor last said, less the chunks that it had not finished.
     owed_bytes: u64,
     wanted_below: Slot,
     /// All that was read and not yet taken.
@@ -39,9 +39,10 @@ pub struct Scanner {
     unjudged: VecDeque<Chunk>,
     /// What is being judged, or has been while something earlier has not, by its first slot.
     judging: BTreeMap<Slot, Option<Vec<Chunk>>>,
-    /// The executor is part of the way through a chunk, and takes no other.
-    is_executor_busy: bool,
     ready: VecDeque<Chunk>,
+    /// The end and the bytes of each chunk that was taken, until the executor says that it is past it.
+    out: VecDeque<(Slot, u64)>,
+    overlap_bytes: u64,
     /// No chunk that is handed out goes past this.
     end: Slot,
     marks: Marks,
@@ -67,8 +68,9 @@ impl Scanner {
             read_bytes: 0,
             unjudged: VecDeque::new(),
             judging: BTreeMap::new(),
-            is_executor_busy: false,
             ready: VecDeque::new(),
+            out: VecDeque::new(),
+            overlap_bytes: 0,
             end: Slot::LIMIT,
             marks: Marks::None,
             rewritten: executor.rewriter.rewritten.clone(),
@@ -77,9 +79,9 @@ impl Scanner {
 
     /// Learns how much cleaning is owed after a run.
     pub fn consult(&mut self, standing: &Standing) {
-        self.owed_bytes = standing.owed_bytes;
+        self.out.retain(|&(end, _)| end > standing.cursor);
+        self.owed_bytes = standing.owed_bytes.saturating_sub(self.out_bytes());
         self.wanted_below = standing.wanted_below;
-        self.is_executor_busy = standing.is_in_mid_chunk;
     }
 
     /// A job that is due. One may be reading at a time, and several judging.
@@ -121,15 +123,27 @@ impl Scanner {
         self.end = end;
     }
 
+    /// Lets a full chunk go out beside others, as long as those have less than `bytes`.
+    pub fn overlap_within(&mut self, bytes: usize) {
+        self.overlap_bytes = bytes as u64;
+    }
+
     pub fn has_chunk(&self) -> bool {
-        self.ready.front().is_some_and(|it| it.slots.end <= self.end) && !self.is_executor_busy
+        self.out.is_empty() && self.due().next().is_some() || self.has_full_chunk()
+    }
+
+    /// Whether one is ready that need not wait, either to grow or for those that are out.
+    pub fn has_full_chunk(&self) -> bool {
+        self.out.len() < CHUNKS_OUT_MAX
+            && self.out_bytes() < self.overlap_bytes
+            && self.due().map(|chunk| chunk.rows.len()).sum::<usize>() >= CHUNK_ROWS_MAX
     }
 
     /// About half of what is ready, so that a late job is spread over the next few runs.
     pub fn take_chunk(&mut self) -> Option<Chunk> {
         let bytes_max = (self.read_bytes / 2).max(self.gc_job_bytes);
-        let is_due = |chunk: &mut Chunk| !self.is_executor_busy && chunk.slots.end <= self.end;
-        let mut chunk = self.ready.pop_front_if(is_due)?;
+        let is_due = |chunk: &mut Chunk| chunk.slots.end <= self.end;
+        let mut chunk = self.has_chunk().then(|| self.ready.pop_front())??;
         // A chunk frees nothing until all of it is written, so on a full disk it must not overshoot.
         while chunk.rows.len() < CHUNK_ROWS_MAX
             && let Some(next) =
@@ -137,6 +151,7 @@ impl Scanner {
         {
             chunk.extend(next);
         }
+        self.out.push_back((chunk.slots.end, chunk.bytes));
         self.read_bytes -= chunk.bytes;
         self.owed_bytes = self.owed_bytes.saturating_sub(chunk.bytes);
         Some(chunk)
@@ -151,6 +166,14 @@ impl Scanner {
             }
         }
         Ok(self.take_chunk())
+    }
+
+    fn due(&self) -> impl Iterator<Item = &Chunk> {
+        self.ready.iter().take_while(|chunk| chunk.slots.end <= self.end)
+    }
+
+    fn out_bytes(&self) -> u64 {
+        self.out.iter().map(|(_, bytes)| bytes).sum()
     }
 
     fn next_judging(&mut self) -> Option<Task> {

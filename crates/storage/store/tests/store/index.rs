@@ -342,3 +342,17 @@ fn wrong_totals_do_not_make_a_store_start_over_for_ever() {
     store.settle().unwrap();
     assert!(store.reader.snapshot().live().is_some());
 }
+
+/// The census has passed by then. The stale row has a mark, and the one that replaced it has none.
+#[test]
+fn a_scan_that_differs_from_the_totals_drops_no_row() {
+    let index = Arc::new(Forgetful::default());
+    let options = Options { unsaved_header_bytes: 0, ..eager() };
+    let folder = Folder::new(Arc::new(MemoryDisk::new()), index.clone(), options.clone());
+    let mut rig = Rig::new(folder, options);
+    rig.write(vec![put("key", 10)]);
+    index.forgets.store(true, Ordering::Relaxed);
+    rig.write(vec![put("key", 11)]);
+    ask_for_a_pass(&mut rig);
+    assert!(is_damage(rig.gc_scanner.scan(&rig.executor)));
+}

@@ -7,7 +7,8 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use store::{Error, Executor, Pipeline, Ran, Result, StateMachine, Transaction, View, Work};
+use store::gc::Scanner;
+use store::{Error, Executor, Pass, Pipeline, Ran, Result, StateMachine, Transaction, View, Work};
 
 use crate::rig::{Rig, in_memory, options};
 use crate::script::{Map, Script, Step, delete, encode, follow, put};
@@ -106,6 +107,52 @@ fn a_run_sees_all_earlier_turns_whatever_snapshot_it_looked_its_rows_up_in() {
     }
     rig.commit(usize::MAX);
     rig.check();
+}
+
+#[test]
+fn chunks_that_overtake_each_other_lose_no_row_and_undo_no_write() {
+    let most_out = [0, 1, usize::MAX].map(pass_beside_writes);
+    assert_eq!(most_out, [1, 1, 3]);
+}
+
+/// Returns the most chunks that were out at once.
+fn pass_beside_writes(overlap_bytes: usize) -> usize {
+    const KEYS: usize = 60_000;
+    let (options, mut rng) = (options(16 << 20, 1000), StdRng::seed_from_u64(0));
+    let mut rig = Rig::new(in_memory(&options).0, options.clone());
+    for first in (0..KEYS).step_by(500) {
+        rig.write((first..first + 500).map(|key| put(key, 1)).collect());
+    }
+    rig.execute(vec![vec![Step::BeginPass(Pass::Headers)]], None);
+    rig.commit(usize::MAX);
+    let executor = Executor::new(rig.reader.clone(), Arc::new(Script), options, rand::make_rng());
+    let (mut scanner, mut pipeline) = (Scanner::new(&executor), Pipeline::new(executor));
+    let (end, mut out, mut most_out) = (rig.reader.applied(), Vec::new(), 0);
+    scanner.overlap_within(overlap_bytes);
+    for turn in 0..200 {
+        while let Some(job) = scanner.next_job() {
+            scanner.finish(job.run().unwrap());
+        }
+        while out.len() < 3 {
+            let mut key = || rng.random_range(0..KEYS);
+            let steps = Vec::from_iter((0..50).flat_map(|_| [put(key(), turn), delete(key())]));
+            rig.pass(Duration::from_millis(100));
+            let work = Work { chunk: scanner.take_chunk(), ..rig.work(vec![encode(&steps)]) };
+            out.push((work.chunk.is_some(), pipeline.job(work, u64::MAX), vec![steps]));
+        }
+        most_out = most_out.max(out.iter().filter(|it| it.0).count());
+        let (_, job, mut commands) = out.remove(rng.random_range(0..3));
+        let ran = job.run().unwrap();
+        scanner.consult(&ran.standing);
+        for batch in ran.batches {
+            rig.propose(batch.proposal, std::mem::take(&mut commands));
+        }
+        rig.commit(rng.random_range(0..6));
+    }
+    rig.commit(usize::MAX);
+    assert!(rig.reader.snapshot().trim() >= end, "the pass did not end");
+    rig.check();
+    most_out
 }
 
 #[test]

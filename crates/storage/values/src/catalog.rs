@@ -134,6 +134,12 @@ impl Values {
         catalog.open.iter().map(|file| file.end()).chain(closed).max().unwrap_or_default()
     }
 
+    /// The last slot below `end` at which a closed file begins.
+    pub fn last_start_below(&self, end: Slot) -> Option<Slot> {
+        let closed = &self.0.catalog.read().closed;
+        Some(closed[..closed.partition_point(|it| it.file.first < end)].last()?.file.first)
+    }
+
     /// Of all files, those in [cold](crate::cold) storage too.
     pub fn bytes_on_disk(&self) -> u64 {
         self.0.catalog.read().bytes()

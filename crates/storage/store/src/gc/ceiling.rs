@@ -20,8 +20,10 @@ pub(crate) struct Ceiling {
     /// freed, and do not wait for all of it.
     pub bytes: u64,
     /// How much had died when the collector last found nothing to do. None until the store has all
-    /// rows: it can free nothing before it has taken in more.
+    /// rows: it cannot tell what is dead before it has taken in more.
     pub collected_bytes: Option<u64>,
+    /// While a store that started over has values from before that: how much it held at its opening.
+    pub kept_bytes: Option<u64>,
     /// Whether the collector may hold values that it would free if the store were low on space.
     pub may_keep_garbage: bool,
     /// What the machine's other shards take of the quota.
@@ -39,6 +41,7 @@ impl Ceiling {
         Self {
             bytes: u64::MAX,
             collected_bytes: None,
+            kept_bytes: None,
             may_keep_garbage: true,
             neighbours_bytes: 0,
             cold_bytes: 0,
@@ -67,13 +70,17 @@ impl Ceiling {
             totals.dead_value_bytes.saturating_sub(collected) >= release_batch_bytes(options).max(1)
                 || self.trimmed < totals.trim
         });
+        // Its bound is unknown until it has applied a batch.
+        let kept_bytes = self.kept_bytes.filter(|_| totals.live_bytes > 0);
+        let is_behind = is_behind || kept_bytes.is_some();
         let quota = options.account.raised_quota(options.quota_bytes).unwrap_or(u64::MAX);
         let quota = quota.saturating_add(self.cold_bytes);
         let is_behind =
             is_behind || self.may_keep_garbage && held_bytes + self.neighbours_bytes > quota;
         let share = critical_bytes(quota, options).saturating_sub(self.neighbours_bytes);
         let (is_behind, held_bytes) = (is_behind || retired_bytes > 0, held_bytes + retired_bytes);
-        let nearby = held_bytes + 2 * options.value_file_bytes;
+        let nearby =
+            (held_bytes + 2 * options.value_file_bytes).min(kept_bytes.unwrap_or(u64::MAX));
         let kept = if is_behind { self.bytes.min(nearby) } else { nearby };
         self.bytes = kept.max(aim(totals, options).min(share));
         is_behind && held_bytes + coming_bytes > self.bytes

@@ -42,8 +42,12 @@ pub(crate) struct Collector {
 impl Collector {
     pub fn new(shared: Arc<Shared>) -> Result<Self> {
         let files = &shared.entries.values.files;
+        let (state, held_bytes) = (shared.state(), files.bytes_on_disk());
+        let has_kept = files.last_start_below(state.mark.chain.start()).is_some();
+        shared.ceiling.lock().kept_bytes =
+            (has_kept && !state.has_all_rows()).then_some(held_bytes);
         Ok(Self {
-            kept_below: Some(shared.state().mark.chain.start()),
+            kept_below: Some(state.mark.chain.start()),
             recount: None,
             inventory: None,
             saver: None,
@@ -193,7 +197,9 @@ impl Collector {
 
     fn count(&mut self, end: Slot) -> Result<()> {
         if self.recount.is_none() && self.shared.state().has_all_rows() {
-            self.shared.ceiling.lock().collected_bytes = Some(0);
+            let mut ceiling = self.shared.ceiling.lock();
+            (ceiling.collected_bytes, ceiling.kept_bytes) = (Some(0), None);
+            drop(ceiling);
             (self.recount, self.kept_below) = (Some(Recount::new(self.shared.clone())), None);
         }
         let Some(recount) = &mut self.recount else { return Ok(()) };
@@ -238,14 +244,31 @@ impl Collector {
 
     /// A store that has started over cannot tell which of the values that it kept are dead, until it
     /// has all rows. If the log on the way there does not fit beside them, they go, and those that
-    /// live are fetched again.
+    /// live are fetched again. For its bound they go a file at a time, and the newest first, since
+    /// those are the likeliest to have died.
     fn make_room(&mut self) -> Result<()> {
-        if self.shared.is_low_on_space()
-            && let Some(end) = self.kept_below.take()
+        let Self { shared, kept_below, compactor, .. } = self;
+        if shared.is_low_on_space()
+            && let Some(end) = kept_below.take()
         {
             tracing::warn!("low on space: dropping the values from before the store started over");
-            self.compactor.allow_garbage(0);
-            self.compactor.release(Address::all_of(Slot(0)..end), &[])?;
+            compactor.allow_garbage(0);
+            compactor.release(Address::all_of(Slot(0)..end), &[])?;
+        }
+        if shared.ceiling.lock().kept_bytes.is_none() || compactor.has_work() {
+            return Ok(());
+        }
+        let files = &shared.entries.values.files;
+        let Some(slots) = kept_below.and_then(|end| Some(files.last_start_below(end)?..end)) else {
+            shared.ceiling.lock().kept_bytes = None;
+            return Ok(());
+        };
+        let coming_bytes = shared.ceiling.lock().coming_bytes;
+        if shared.state().mark.totals.live_bytes > 0
+            && shared.bytes_to_bound() <= coming_bytes + shared.options.value_file_bytes
+        {
+            *kept_below = Some(slots.start);
+            compactor.release(Address::all_of(slots), &[])?;
         }
         Ok(())
     }

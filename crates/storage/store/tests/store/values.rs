@@ -523,6 +523,30 @@ fn a_standby_that_started_over_waits_at_its_quota_until_the_kept_values_are_drop
 }
 
 #[test]
+fn a_standby_that_started_over_drops_only_as_many_kept_values_as_its_bound_needs() {
+    let ((mut leader, _), (folder, ..)) = (loaded(1500), in_memory(&scaled()));
+    let bound = 2 * 1500 * BODY as u64;
+    let mut standby = folder.open().unwrap();
+    for _ in 0..100 {
+        overwrite(&mut leader, 1000..1008);
+        standby.applier.apply(leader.log[standby.reader.applied().0 as usize..].to_vec()).unwrap();
+        standby.maintainer.tick(Duration::from_secs(1));
+        standby.settle().unwrap();
+    }
+    overwrite(&mut leader, 1000..1008);
+    let mut standby = folder.start_over(leader.reader.applied()).unwrap();
+    overwrite(&mut leader, (0..800).map(|it| 1000 + it % 500));
+    let peak = follow_ahead_of_cleaning(&mut standby, &leader);
+    assert!(!standby.reader.has_all_rows() && peak <= bound, "it held {peak} bytes");
+
+    leader.write(vec![Step::BeginPass(Pass::Headers)]);
+    leader.idle();
+    standby.applier.apply(leader.log[standby.reader.applied().0 as usize..].to_vec()).unwrap();
+    standby.settle().unwrap();
+    assert!(mend(&mut standby, &leader) < 500);
+}
+
+#[test]
 fn a_standby_whose_live_values_exceed_its_quota_still_gets_to_the_deletes() {
     let (mut leader, _folder, mut standby) = standby_with_quota(0);
     overwrite(&mut leader, (400..1000).chain(0..400));

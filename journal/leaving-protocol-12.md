@@ -33,5 +33,8 @@ The mutant `ids-after-a-clock-was-ahead` merged the ledger's spans into one. Sin
 `scripts/rolling-upgrade` ran from the real 0d697c23. Once openings named witnesses, that program could no longer decode the directory of an upgraded folder, and so never saw protocol 14 there.
 It refuses the folder by its stamp, and the test now takes either refusal.
 
-The stamp goes to v11 a few milliseconds after a node hears of protocol 14, and nothing waits for that. A crash in between leaves a v10 stamp, which the next start raises once it knows of 14.
-It would matter only if 0.3.0 were started on that folder after `upgrade`, and the cluster shuts such a node out.
+At first the stamp went to v11 a few milliseconds after a node heard of protocol 14, and nothing waited for that. Now the view shows 14 only once the stamp is durable, and tries again if that fails (`net/stamp.rs`).
+A keeper ends its links when its own view changes, and its new ones are answered only once the listener has stamped its folder too.
+
+One gap is left, by reading. A message of 14 can still take an old link in the moment before that ends, or one that the slower node had dialled. Stamping every folder before the commit would close it, but then
+an upgrade that failed could not go back.

@@ -13,5 +13,6 @@ We did not find what in this release made that more likely.
 ## What is still open
 
 - Such a standby still recovers past its bound if the leader dies, and no other keeper is better.
-- In one of the three failures the old leader was outrun after it gave way, and started over. A store has no ceiling until it has all rows.
+- In one of the three failures the old leader was outrun after it gave way, and started over. A store had no ceiling until it had all rows.
+  It now keeps to its bound, or to what it held at its opening if that is more, and drops the values from before a file at a time, newest first. Once those are gone it has no ceiling again, so values that die during a long start can still pass the bound.
 - A standby at its bound that is even one slot behind cannot relieve a slow leader.

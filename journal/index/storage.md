@@ -24,6 +24,7 @@
 - [cleaning-in-the-troughs](../cleaning-in-the-troughs.md): one rule for when and how fast to compact, and what one shared disk then carries.
 - [cleaning-from-the-cache](../cleaning-from-the-cache.md): fewer reads and discards under a lasting load.
 - [the-cost-of-cleaning](../the-cost-of-cleaning.md): cheap releases, shallow troughs, and why copying stays dear.
+- [cleaning-is-bound-by-memory](../cleaning-is-bound-by-memory.md): why a format for moving runs, and other rules for choosing files, would gain little.
 - [scans-instead-of-lookups](../scans-instead-of-lookups.md): a pass over headers, and the check after a start, without random reads.
 - [whole-files](../whole-files.md): what makes the tail on a shared disk, and files that are never cut.
 - [a-quicker-rebuild](../a-quicker-rebuild.md): writing a refill on four threads, and a census whose rounds do not grow.

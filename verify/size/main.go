@@ -6,6 +6,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,6 +18,8 @@ import (
 	"os/exec"
 	"regexp"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -29,7 +32,14 @@ import (
 // Each revision of the load inserts this many records, at random places.
 const perRevision = 128
 
+// And each of a later step overwrites this many.
+const perOverwrite = 16
+
+const deletedPrefix = "patient/000"
+
 const quickPage = 100 * time.Millisecond
+
+var checked = regexp.MustCompile(`counted the live values.*the index`)
 
 var errWrongCount = errors.New("wrong count")
 
@@ -45,6 +55,8 @@ type trial struct {
 	loaded int64
 	// That one, and how many.
 	deletedAt, deleted int64
+	// The last revisions only overwrite.
+	overwrites int64
 }
 
 func main() {
@@ -70,7 +82,7 @@ func run(c *cluster.Cluster) error {
 	}
 	defer client.Close()
 	t := &trial{cluster: c, client: client, loaded: 1 + int64(*records/perRevision)}
-	for _, step := range []func() error{t.load, t.pagesBesideWrites, t.deletes, t.passOverHeaders, t.restart, t.rebuild} {
+	for _, step := range []func() error{t.load, t.pagesBesideWrites, t.deletes, t.passOverHeaders, t.restart, t.overwritesBesideCheck, t.rebuild} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -120,7 +132,7 @@ func (t *trial) pageWithin(ctx context.Context, from string, revision int64, opt
 	if revision == 0 {
 		revision = page.Header.Revision
 	}
-	want := (min(revision, t.loaded)-1)*perRevision + max(revision-t.loaded, 0)
+	want := (min(revision, t.loaded)-1)*perRevision + max(revision-t.loaded, 0) - t.overwrites
 	if t.deletedAt > 0 && revision >= t.deletedAt {
 		want -= 1 + t.deleted
 	}
@@ -176,6 +188,59 @@ func (t *trial) restart() error {
 	}
 	fmt.Printf("all keepers killed, and in service after %.1f s\n", time.Since(began).Seconds())
 	return sample("the first page", func() error { return t.page("patient/", 0) })
+}
+
+// overwritesBesideCheck compares the most that clients can write while keepers check their indexes with
+// what they can write afterwards. It follows a restart. The records are uniformly chosen, and none is new.
+func (t *trial) overwritesBesideCheck() error {
+	isChecked := func() bool {
+		return !slices.ContainsFunc(t.cluster.Keepers(), func(keeper *cluster.Node) bool {
+			text, _ := os.ReadFile(keeper.Log())
+			return !checked.Match(text[bytes.LastIndex(text, []byte("is starting on"))+1:])
+		})
+	}
+	during, took, err := t.overwriteUntil(isChecked)
+	if err != nil {
+		return err
+	}
+	end := time.Now().Add(took)
+	after, _, err := t.overwriteUntil(func() bool { return time.Now().After(end) })
+	fmt.Printf("overwrites a second: %.0f in the %.1f s of the check, and %.0f after it\n", during, took.Seconds(), after)
+	return err
+}
+
+func (t *trial) overwriteUntil(isDone func() bool) (perSecond float64, took time.Duration, err error) {
+	writing, stop := context.WithCancel(context.Background())
+	var writers errgroup.Group
+	var written atomic.Int64
+	began := time.Now()
+	for range 64 {
+		writers.Go(func() error {
+			for writing.Err() == nil {
+				// Keys are hashes, so neighbouring numbers lie far apart.
+				var puts []v3.Op
+				for n := rand.IntN(*records/perRevision*perRevision - perRevision); len(puts) < perOverwrite; n++ {
+					if !strings.HasPrefix(key(n), deletedPrefix) {
+						puts = append(puts, v3.OpPut(key(n), "sixteen others.."))
+					}
+				}
+				if _, err := t.client.Txn(context.Background()).Then(puts...).Commit(); err == nil {
+					written.Add(perOverwrite)
+				} else if !errors.Is(err, rpctypes.ErrTooManyRequests) {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	for !isDone() && time.Since(began) < time.Hour {
+		time.Sleep(quickPage)
+	}
+	took, perSecond = time.Since(began), float64(written.Load())/time.Since(began).Seconds()
+	stop()
+	err = writers.Wait()
+	t.overwrites += written.Load() / perOverwrite
+	return perSecond, took, err
 }
 
 // rebuild empties every keeper. Each then has to count the records again, and scans them for a page meanwhile.
@@ -243,7 +308,7 @@ func (t *trial) deletes() error {
 	if err != nil {
 		return err
 	}
-	deleted, err := t.client.Delete(context.Background(), "patient/000", v3.WithPrefix())
+	deleted, err := t.client.Delete(context.Background(), deletedPrefix, v3.WithPrefix())
 	if err != nil {
 		return err
 	}

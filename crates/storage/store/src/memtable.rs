@@ -288,14 +288,14 @@ mod tests {
     #[test]
     fn a_large_merge_reports_its_progress() {
         let mut memtable = Memtable::default();
-        for slot in 0..4 {
-            let keys = Vec::from_iter((0..4 * STEP_ROWS).map(|it| (it * 4 + slot).to_be_bytes()));
+        for slot in 0..8 {
+            let keys = Vec::from_iter((0..4 * STEP_ROWS).map(|it| (it * 8 + slot).to_be_bytes()));
             let writes = Vec::from_iter(keys.iter().map(|key| Write { key, put: None }));
             memtable.add(Slot(slot as u64), &writes);
         }
         let progress = Progress::in_steps_of(STEP_ROWS);
         memtable.merge_large(&progress).unwrap();
-        assert_eq!(progress.steps(), 16);
+        assert_eq!(progress.steps(), 32);
     }
 
     #[test]

@@ -68,3 +68,26 @@ Keeping blocks out of the cache had gone before, in 707aec79: judging took 181 s
 
 The overlap passed the tests of `store`, `records` and `keeper`, the simulator's seeds, and eleven passes over 150,000 records on real processes, beside overwrites and deletes and with two leaders killed.
 `TestRedealLetsAShareNumberMove` failed in its one complete run, on a crowded machine: the pass had ended before the second command could join it. We do not know whether the overlap makes that likelier. Its new mutants were never run.
+
+## In 0.4.0
+
+With [a scan instead of lookups](scans-instead-of-lookups.md), the one chunk was the limit again, so **three chunks are out once more.** A chunk is judged again before it takes the executor's turn.
+They overlap only in a pass that was asked for, and not while room is short.
+
+**Dead rows are no longer looked up either.** A row without a mark is dropped if the scan added up to the log's totals, and each mark of its slot fits a row of that header. A key that was written since the scan is still looked up.
+This gives up one check: a lookup of a dead row could notice an index that had missed a write of the same size. In a large log it did so only if the two writes lay within some 100,000 rows.
+The loads below have few dead rows, so this part's gain was not measured.
+
+`verify/size`, with ten nodes and the load on **eight cores of a crowded machine,** which the pass fills. One run each. The second column also has [the cheaper index](cleaning-is-bound-by-memory.md#what-was-changed).
+
+| | f7337536 | now |
+|---|--:|--:|
+| Records a second, of 2 million | 379,000 | 494,000 |
+| µs a record on the three keepers | 13.4 | 9.6 |
+| Records a second, of 6 million | 291,000 | 399,000 |
+| Uniform overwrites a second during the check after a start, and after it | 63,000 and 84,000 | 67,000 and 82,000 |
+
+**A million a second was not reached,** and 10 million records did not fit the memory that we had. The executor's thread takes 1.6 µs a record with encoding, and its turn was held for 1.4 to 1.6 on these full cores.
+So more cores alone will probably not get there: a rewritten row would have to skip the transaction's hash tables.
+
+**The check cost clients 18%, and not under a tenth.** It was not changed. Here three checks share eight full cores, and the index was in memory. Separate machines and a cold index were not tried.

@@ -17,7 +17,7 @@ All figures below are from one crowded machine, with a load average of 60 to 220
 | Links only to the leader of a shard that is called, with redirects | A third of the links. But a frozen leader sends no redirect, and its link takes 1.5 s to break. Calls would go on into it long after the failover. Not built. |
 | **Links to all three keepers of a shard that is called,** closed after 20 s without a call | The new leader says within 50 ms that it leads, as before. No message changed, so it works beside protocol 13. |
 | News of the directory to random keepers | Nothing says that all are reached while a site is down. Not built. |
-| **News along a ring:** the next five, three long steps, and the keepers of its own shards | It looks further along the ring until two are up. Among 330, news takes at most six hops. |
+| **News along a ring:** the next five, three long steps, and the keepers of its own shards | It looks further along the ring until two are up. In a test with 330, news from one reaches all in six hops. |
 
 Up to six keepers, every node is a neighbour of every keeper. So small clusters run the same code and have the same links as before.
 
@@ -43,7 +43,8 @@ Links were not all that grew with the cluster:
 Two runs of one build differ by as much as these rows do. The aim of 0.03 cores is not met. What is left is one shard's own heartbeats:
 the keeper's thread, the links' threads and the timers each wake 200 to 400 times a second.
 
-BIG
+With 24 shards on 128 nodes, `status`, `apply`, `upgrade` (with nothing to raise), `audit` and `backup` each took 3 s at most.
+With 110 shards, the 589 processes got too little CPU on the crowded machine, and did not serve within a minute. They took 15 GB together, and no keeper over 64 MiB.
 
 ## Why loads gave up
 
@@ -55,7 +56,8 @@ That was the read-back that hung. It now dials again at the first such failure.
 
 **A request had six tries.** Each loader kept 32 MiB in flight, whatever the cluster did. Once the queue was about as long as the 10 s deadline, a large share of tries timed out.
 A loader gave up when any one request had failed for a minute, and among thousands one always does. With 16 such loaders and a cluster on one core, all 16 gave up.
-Now the window follows the latency, and a load gives up only when nothing has been answered for a minute. AFTER
+Now the window follows the latency, and a load gives up only when nothing has been answered for a minute. In the same trial none gave up, each saved 4,400 to 6,600 records in 85 s, and the disks took 3.8 GB where they had taken 1.1.
+A keeper that lacks the CPU to refuse a flood still lets writes time out: see SL9 in the known issues.
 
 ## A slow shard, and the extra hop
 

@@ -16,3 +16,5 @@
 The monitor port used to promise that it shows no client's name. Metrics by client end that, and the changelog says so.
 
 **Not run.** No container engine was at hand, so the image is still unbuilt. A real API server (1.34) took the manifests with strict validation, and refused them with a misspelt field. The dashboard's queries ran against Prometheus 2.34, but it was not opened in Grafana.
+
+**Tried by hand,** on a crowded machine. After a load of 2,000 requests a second, `audit` and `audit --follow` each printed 22,970 lines. That run also showed that acceptors' free space was filtered out of `status`, which no test had noticed. One does now.

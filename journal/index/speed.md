@@ -45,6 +45,7 @@
 - [serve-first](../serve-first.md): keepers that serve while they lack values, and a saved list of the live ones.
 - [repair-in-windows](../repair-in-windows.md): refills, rebuilds and `recover` with many pages in flight, and a count that pins no snapshot.
 - [clients-turns](../clients-turns.md): what a call costs on the clients' threads, longer turns for short calls, and pings of quiet or overloaded connections.
+- [turns-for-gets](../turns-for-gets.md): gets and puts without a task of their own, what each saves, and the part that is HTTP/2's.
 - [before-the-turns](../before-the-turns.md): a write's cost by thread before the redesign.
 - [the-ordered-thread](../the-ordered-thread.md): what a value plane could save, builds and allocator settings beside it, and an acceptor whose cleaning takes half its disk.
 - [the-first-step-of-growth](../the-first-step-of-growth.md): writes, reads and a dead standby beside 0.3.0, where the time now goes, and what stands in the way.

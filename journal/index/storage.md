@@ -17,6 +17,7 @@
 - [leases](../leases.md): a clock of served time in the log, and copies in other shards.
 - [stale-rights](../stale-rights.md): what a keeper may say before it has heard of a revocation.
 - [watch](../watch.md): where watchers get their events, so that writes pay nothing.
+- [watches-share-their-work](../watches-share-their-work.md): an index of each batch, history that is read once, commits announced at once, and crowds at a lock.
 - [value-separation](../value-separation.md): sending each record once, and compacting on every node by itself.
 - [value-separation-measured](../value-separation-measured.md): its six targets against the running cluster, the size of a value, and which pacing still pays.
 - [whole-batches](../whole-batches.md): the rival to that, built and measured, and what each design leaks.

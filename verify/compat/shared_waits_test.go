@@ -1,6 +1,8 @@
 package compat
 
 import (
+	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -49,5 +51,41 @@ func TestALockWaiterIsToldWhenItsLeaseEnds(t *testing.T) {
 	must(t, err)
 	if answer := waiter(); !strings.Contains(answer, "session is expired") {
 		t.Fatal(answer)
+	}
+}
+
+// Waiters that arrive or leave together share a listing of the queue.
+func TestACrowdOfWaitersGetsALockInTheOrderOfItsKeys(t *testing.T) {
+	c := cluster.ForTest(t, cluster.Options{})
+	client := connect(t, c, c.Keepers()[1])
+	const crowd = 90
+	for id := range int64(crowd) {
+		grantAll(t, client, id+1)
+	}
+	succeeds(t, begin(t, bounded(t), client, lock+"Lock", "ward", 1))
+	patient, leave := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer leave()
+	impatient, giveUp := context.WithCancel(patient)
+	won := make(chan string, crowd)
+	for id := 2; id <= crowd; id++ {
+		if id%3 != 1 {
+			begin(t, impatient, client, lock+"Lock", "ward", id)
+			continue
+		}
+		answer := begin(t, patient, client, lock+"Lock", "ward", id)
+		go func() { won <- answer() }()
+	}
+	awaitCount(t, client, "ward/", crowd)
+	giveUp()
+	awaitCount(t, client, "ward/", crowd/3)
+	queue, err := client.Get(bounded(t), "ward/", v3.WithPrefix(), v3.WithSort(v3.SortByCreateRevision, v3.SortAscend))
+	must(t, err)
+	for place, next := range queue.Kvs[1:] {
+		deleted, err := client.Delete(bounded(t), string(queue.Kvs[place].Key))
+		must(t, err)
+		expected := fmt.Sprintf("%sLock: revision %d, %q", lock, deleted.Header.Revision, fields("", string(next.Key))[2:])
+		if answer := <-won; answer != expected {
+			t.Fatalf("got %s, and not %s", answer, expected)
+		}
 	}
 }

@@ -30,11 +30,13 @@ func TestManyWatchesThatAreResumedInTurnEachGetTheirOwnAnswer(t *testing.T) {
 	identity, err := c.TLS("client")
 	must(t, err)
 	for _, agent := range []string{"etcdctl", nodeAgent} {
-		resumeInTurn(t, callAs(t, agent, identity, c.Keepers()[1]), revisions)
+		resumeInTurn(t, callAs(t, agent, identity, c.Keepers()[1]), revisions, 1)
 	}
+	// These share a read, since each is asked for before the last is created.
+	resumeInTurn(t, callAs(t, "etcdctl", identity, c.Keepers()[1]), revisions, 100)
 }
 
-func resumeInTurn(t *testing.T, call pb.Watch_WatchClient, revisions []int64) {
+func resumeInTurn(t *testing.T, call pb.Watch_WatchClient, revisions []int64, atOnce int64) {
 	owed := map[int64][]int64{} // by watch, the revisions that it has yet to be told
 	receive := func() *pb.WatchResponse {
 		told, err := call.Recv()
@@ -61,7 +63,10 @@ func resumeInTurn(t *testing.T, call pb.Watch_WatchClient, revisions []int64) {
 		owed[id] = revisions[id%4:]
 		create := &pb.WatchCreateRequest{Key: []byte("k"), WatchId: id, StartRevision: owed[id][0]}
 		must(t, call.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}))
-		for !receive().Created {
+		for created := int64(0); id%atOnce == 0 && created < atOnce; {
+			if receive().Created {
+				created++
+			}
 		}
 	}
 	for len(owed) > 0 {

@@ -83,6 +83,8 @@ pub enum Input {
     WithdrawDeclaration,
     /// The log has committed a slot, whatever all disks now say. So it is never begun again.
     LogHasBegun,
+    /// Clients watch the log here, so it should hear of each commit at once. Repeat it every second.
+    Watched,
     /// This acceptor was caught lying in an earlier run, or in another shard.
     Accuse(MemberId, Offence),
     FromKeeper(KeeperId, Message),
@@ -212,6 +214,12 @@ impl Keeper {
             Input::Desire(desired, as_of) => {
                 if self.members.desired.as_ref().is_none_or(|(_, last)| *last <= as_of) {
                     self.members.desired = Some((desired, as_of));
+                }
+            }
+            Input::Watched => {
+                let leader = self.peers.leader(now).filter(|_| (self.settings.is_upgraded)());
+                if let (Some((leader, _)), None) = (leader, &self.term) {
+                    self.out.send(leader, Message::Watched);
                 }
             }
             Input::Dealer(dealer) => self.settings.dealer = dealer,
@@ -364,6 +372,7 @@ impl Keeper {
             (Message::Lacks(handles), _) => {
                 self.recent_values.supply_keeper(from, handles, &mut self.out)
             }
+            (Message::Watched, term) => term.iter_mut().for_each(|it| it.note_watched(now)),
             (Message::Delay(delay), _) => {
                 let leads = self.peers.last_heartbeat(from).is_some_and(|it| it.0.lead.is_some());
                 self.health.hear(from, delay, leads, now);

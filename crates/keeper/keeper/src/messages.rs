@@ -84,6 +84,8 @@ pub enum Message {
     Fenced(Ballot, Incarnation),
     /// Sent at each heartbeat, unless it is zero.
     Delay(Delay),
+    /// Clients watch the log at the sender, which asks the leader to announce each commit at once.
+    Watched,
 }
 
 /// How long work has lately waited for a keeper's thread to run.
@@ -394,6 +396,7 @@ impl wire::Message for Message {
             | Self::Lacks(_)
             | Self::Late(..)
             | Self::Delay(_)
+            | Self::Watched
             | Self::AskValues(..)
             | Self::NeedValues(..)
             | Self::Fed { .. }

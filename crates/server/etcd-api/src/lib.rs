@@ -98,6 +98,7 @@ struct Api {
     /// A thread for requests that take long even to decode and check.
     large_calls: Place,
     tails: watch::Tails,
+    lock_queues: elections::Queues,
     proxies: watch::Proxies,
     clocks: Arc<Clocks>,
     start: keeper_server::age::Start,
@@ -123,6 +124,7 @@ pub async fn serve(
     let cluster = host.identity().cluster();
     let api = Arc::new(Api {
         quota: KeeperQuota::new(cluster.shards().len(), cluster.tuning.request_timeout),
+        lock_queues: elections::Queues::default(),
         tails: watch::Tails::new(cluster.shards().len()),
         sealing: records::Sealing::of(&cluster, &cluster.tuning_of(host.identity().node())),
         staleness: stale::Staleness::new(cluster.shards().len()),

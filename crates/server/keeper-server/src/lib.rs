@@ -114,6 +114,11 @@ impl Handle {
         self.deliver(Input::TransferLeadership(to));
     }
 
+    /// See [`Input::Watched`].
+    pub fn note_watched(&self) {
+        self.deliver(Input::Watched);
+    }
+
     /// Gives up leading and relaying for good. Returns once no other keeper needs this one and
     /// the requests made until then are answered, or after a short while. It serves later ones too.
     pub async fn retire(&self) {

@@ -129,6 +129,7 @@ pub const KEEPER_MESSAGES: Target = Target {
             Message::Lacks(vec![piece.handle]),
             Message::Late(Receiver::Keeper(KeeperId(2)), 1),
             Message::Delay(Default::default()),
+            Message::Watched,
         ];
         let seed = |script: &[Message]| {
             join(script.iter().cycle().take(STEPS - 6).chain([&submit]).cloned().map(encode))

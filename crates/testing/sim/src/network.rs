@@ -492,6 +492,7 @@ fn describe_message(message: &Message, f: &mut fmt::Formatter<'_>) -> fmt::Resul
         Message::Taken(_, writes, _) => write!(f, "has taken {} writes", writes.len()),
         Message::Spread(_, pieces) => write!(f, "spread {pieces:?}"),
         Message::Lacks(handles) => write!(f, "lacks {} values", handles.len()),
+        Message::Watched => write!(f, "is watched"),
         Message::Delay(delay) => write!(f, "{delay:?}"),
         Message::Late(at, _) => write!(f, "values came late to {at:?}"),
         Message::Reconnected => write!(f, "reconnected"),

@@ -27,6 +27,9 @@ use crate::log::weight;
 use crate::messages::{Append, Appended, Message, Position};
 use crate::ranking::{Limits, Resource, is_far_slower};
 
+/// How long one [`Message::Watched`] holds.
+const WATCHED_TIME: Duration = Duration::from_secs(3);
+
 pub(super) struct Backups {
     standbys: Vec<Standby>,
     chosen: Option<KeeperId>,
@@ -36,6 +39,8 @@ pub(super) struct Backups {
     own_syncs: VecDeque<(Slot, Duration)>,
     /// Someone waits for the standbys to hear that the slots below this have committed.
     awaited: Slot,
+    /// Until then, watchers at a standby wait for every commit.
+    watched_until: Duration,
     held: Slot,
     carried_to: Duration,
     released: Slot,
@@ -109,6 +114,7 @@ impl Backups {
             hedge: Hedge::default(),
             own_syncs: VecDeque::new(),
             awaited: Slot::default(),
+            watched_until: Duration::ZERO,
             held: Slot::default(),
             carried_to: cx.now,
             released: Slot::default(),
@@ -158,6 +164,10 @@ impl Backups {
         self.awaited = committed;
     }
 
+    pub fn note_watched(&mut self, now: Duration) {
+        self.watched_until = now + WATCHED_TIME;
+    }
+
     pub fn handle_appended(
         &mut self,
         from: KeeperId,
@@ -200,6 +210,9 @@ impl Backups {
         }
         let (end, now) = (leader.chain().end(), cx.now);
 
+        if now < self.watched_until {
+            self.announce_soon(leader.committed());
+        }
         self.note_own_sync(leader.committed(), cx);
         self.choose(cx);
         self.hedge(cx);

@@ -323,6 +323,10 @@ impl Term {
         }
     }
 
+    pub fn note_watched(&mut self, now: Duration) {
+        self.backups.iter_mut().for_each(|it| it.note_watched(now));
+    }
+
     pub fn name_witnesses(&mut self, keepers: Vec<Incarnation>, now: Duration) {
         self.leader.name_witnesses(keepers, now);
     }

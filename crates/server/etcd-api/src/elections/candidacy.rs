@@ -26,6 +26,7 @@ use tokio::sync::oneshot;
 use tonic::{Code, Status};
 use trail::{Action, Witness};
 
+use super::queues::Listing;
 use super::{
     Election, Found, by_age, candidates, created_at, delete, guard, is_passing, operations, txn,
 };
@@ -66,6 +67,14 @@ struct Place {
     /// False while an earlier call with that lease may be holding the lead by it. That counts only
     /// for a key without claims.
     is_ours: bool,
+}
+
+/// What a waiter has learned of its queue.
+enum Sight {
+    /// At this revision its own key was there, with this one ahead.
+    Behind(Bytes, i64),
+    /// No key is ahead of its own, or its own is gone. It has `succeeded` in the first case.
+    Settled(Found),
 }
 
 /// Returns once it leads.
@@ -235,30 +244,44 @@ impl Candidacy {
             ..by_age(&request.name, SortOrder::Descend)
         };
         let look = txn(None, [RequestRange(only(key)), RequestRange(ahead)]);
-        let unaudited = &Witness::default();
+        let Connection { api, caller: client, .. } = &*election.connection;
+        let (mut seen, mut may_share) = (create_revision - 1, true);
         while !caller.is_closed() {
-            let found = election
-                .persist(|| election.transact(&look, None, unaudited), caller.closed())
-                .await?;
-            let succeeded =
-                found.record(0).is_some_and(|it| it.create_revision == *create_revision);
-            if let Some(ahead) = found.record(1).filter(|_| succeeded) {
-                (place.is_ours, has_waited) = (true, true);
-                let Connection { api, caller: client, .. } = &*election.connection;
-                let request = records::Request::Txn(look.clone());
-                tokio::select! {
-                    change = election.await_change(&ahead.key, found.revision) => change?,
-                    change = election.await_change(key, found.revision) => change?,
-                    () = api.gate.until_denied(client, Need::Request(&request)) => {}
-                    () = caller.closed() => break,
+            let shared = tokio::select! {
+                sight = election.look_in_turn(&request.name, &look, &place.record, seen), if may_share => sight,
+                () = caller.closed(), if may_share => break,
+                else => None,
+            };
+            let sight = match shared {
+                Some(sight) => sight,
+                None => {
+                    election
+                        .persist(|| election.look(&look, &place.record), caller.closed())
+                        .await?
                 }
-            } else if has_waited
-                && succeeded
-                && !election.persist(|| election.may_hold(key, *lease), caller.closed()).await?
-            {
-                // Its key is being deleted.
-            } else if !caller.is_closed() {
-                return Ok(Found { succeeded, ..found });
+            };
+            match sight {
+                Sight::Behind(ahead, revision) => {
+                    (place.is_ours, has_waited, seen, may_share) = (true, true, revision, true);
+                    let request = records::Request::Txn(look.clone());
+                    tokio::select! {
+                        change = election.await_change(&ahead, revision) => change?,
+                        change = election.await_change(key, revision) => change?,
+                        // Only a look of its own checks its rights.
+                        () = api.gate.until_denied(client, Need::Request(&request)) => may_share = false,
+                        () = caller.closed() => break,
+                    }
+                }
+                Sight::Settled(found) => {
+                    let is_being_deleted = has_waited
+                        && found.succeeded
+                        && !election
+                            .persist(|| election.may_hold(key, *lease), caller.closed())
+                            .await?;
+                    if !is_being_deleted && !caller.is_closed() {
+                        return Ok(found);
+                    }
+                }
             }
         }
         Err(errors::not_begun())
@@ -326,6 +349,39 @@ impl Candidacy {
 }
 
 impl Election {
+    /// `look` reads the `own` key, and the one ahead of it.
+    async fn look(&self, look: &TxnRequest, own: &KeyValue) -> Result<Sight, Status> {
+        let found = self.transact(look, None, &Witness::default()).await?;
+        let succeeded = found.record(0).is_some_and(|it| it.create_revision == own.create_revision);
+        Ok(match found.record(1).filter(|_| succeeded) {
+            Some(ahead) => Sight::Behind(ahead.key.clone(), found.revision),
+            None => Sight::Settled(Found { succeeded, ..found }),
+        })
+    }
+
+    /// One try at a sight from after revision `seen`. It is [shared](super::queues) if others are looking too.
+    async fn look_in_turn(
+        &self,
+        name: &[u8],
+        look: &TxnRequest,
+        own: &KeyValue,
+        seen: i64,
+    ) -> Option<Sight> {
+        let visit = self.connection.api.lock_queues.visit(self.connection.quota.client, name);
+        if let Ok(_turn) = visit.turn.try_lock() {
+            return self.look(look, own).await.ok();
+        }
+        let mut listing = visit.turn.lock().await;
+        if listing.revision <= seen {
+            let all = RangeRequest { limit: 0, keys_only: true, ..by_age(name, SortOrder::Ascend) };
+            let (all, unaudited) = (txn(None, [RequestRange(all)]), Witness::default());
+            let mut found = self.transact(&all, None, &unaudited).await.ok()?;
+            let Some(ResponseRange(range)) = found.responses.pop() else { return None };
+            *listing = Listing { revision: found.revision, candidates: range.kvs };
+        }
+        listing.ahead_of(own).map(|ahead| Sight::Behind(ahead, listing.revision))
+    }
+
     /// Outside the leases' home, a key stays for a moment after its lease has ended.
     async fn may_hold(&self, key: &[u8], lease: i64) -> Result<bool, Status> {
         let courier = self.connection.courier();

@@ -6,6 +6,7 @@
 
 mod candidacy;
 mod observer;
+mod queues;
 mod rounds;
 
 use std::future::pending;
@@ -32,6 +33,7 @@ use crate::metadata::{Metadata, Terms};
 use crate::rights::{Need, Permit};
 use crate::watch::{OUTAGE, Source};
 use crate::{audit, errors};
+pub use queues::Queues;
 
 /// A keeper that is cut off hears no news, so it asks again this often.
 const PATIENCE: Duration = Duration::from_secs(2);

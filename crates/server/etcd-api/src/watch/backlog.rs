@@ -1,9 +1,10 @@
-//! A client may ask for many watches without waiting for the answers. A watch from now on needs a
+//! A client may ask for many watches without waiting for the answers. Each `created` needs a
 //! revision that was confirmed after its request arrived, so all in such a [`Backlog`] can share one.
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use etcd_proto::{ResponseHeader, WatchResponse};
 use paxos::ShardId;
 use tokio::time::Instant;
 
@@ -39,8 +40,10 @@ impl Backlog {
     }
 
     /// An older one would be right too, but history may have moved on while the client stalled.
-    pub fn revision(&self, shard: ShardId) -> Option<i64> {
+    pub fn answer(&self, shard: ShardId) -> Option<WatchResponse> {
         let &(revision, confirmed_at) = self.revisions.get(&shard)?;
-        (confirmed_at.elapsed() < REVISION_AGE_MAX).then_some(revision)
+        let header = Some(ResponseHeader { revision, ..Default::default() });
+        (confirmed_at.elapsed() < REVISION_AGE_MAX)
+            .then(|| WatchResponse { header, ..Default::default() })
     }
 }

@@ -19,6 +19,7 @@
 mod backlog;
 mod library;
 mod parcel;
+mod progress;
 mod proxy;
 mod resumption;
 mod sleepers;
@@ -34,7 +35,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use etcd_proto::watch_create_request::FilterType;
 use etcd_proto::watch_request::RequestUnion::{CancelRequest, CreateRequest, ProgressRequest};
-use etcd_proto::{ResponseHeader, WatchCreateRequest, WatchRequest, WatchResponse};
+use etcd_proto::{WatchCreateRequest, WatchRequest, WatchResponse};
 use futures_util::FutureExt;
 use h2::RecvStream;
 use http::header::USER_AGENT;
@@ -64,8 +65,8 @@ pub use library::{GATEWAY_AGENT, Library};
 use parcel::{Parcel, Parcels};
 pub use proxy::Proxies;
 use resumption::Resumption;
-use source::SMALL_PAGE;
 pub use source::{Ask, Source, Tails};
+use source::{SMALL_PAGE, may_span_shards};
 pub use watcher::OUTAGE;
 use watcher::{RETRY_PAUSE, Start, Watcher};
 
@@ -104,7 +105,7 @@ struct Call {
     page_bytes: Room,
     small_page_bytes: Room,
     parcels: Arc<Parcels>,
-    progress_requests: watch::Sender<()>,
+    progress_requests: watch::Sender<Arc<progress::ProgressRequest>>,
     /// Each watch holds a copy while its shard answers.
     served: Arc<()>,
     /// Each long page holds a copy until it is sent. Other connections may be waiting for its
@@ -235,7 +236,7 @@ pub async fn serve(
         page_bytes: Pool::new(CALL_PAGE_BYTES).room(quota.client),
         small_page_bytes: Pool::new(CALL_SMALL_PAGE_BYTES).room(quota.client),
         parcels: Arc::default(),
-        progress_requests: watch::Sender::new(()),
+        progress_requests: watch::Sender::default(),
         served: Arc::new(()),
         long_pages: Arc::new(()),
     });
@@ -387,7 +388,9 @@ impl Watches {
                     self.cancelled.insert(task.id(), cancel.watch_id);
                 }
             }
-            Some(ProgressRequest(_)) => self.call.progress_requests.send_replace(()),
+            Some(ProgressRequest(_)) => {
+                _ = self.call.progress_requests.send_replace(Arc::default())
+            }
             None => {}
         }
         Ok(())
@@ -459,16 +462,24 @@ impl Watches {
             Err(reason) => return call.tell_last(ShardId(0), refusal(reason)).await.map(|()| None),
         };
         let stand_in = self.resumption.stand_in(shard, watch.start_revision);
-        let (response, start) =
-            match stand_in.filter(|_| !call.library().is_told_the_present(&watch)) {
-                Some(response) => (response, Start::Unconfirmed),
-                None => match self.begin(shard, &watch).await? {
-                    Some(begun) => (begun, Start::Begun),
-                    // Only the shard can tell where a watch from now on begins.
-                    None if watch.start_revision <= 0 => (cancelled(SHARD_IS_STUCK), Start::Stuck),
-                    None => (WatchResponse::default(), Start::Stuck),
-                },
-            };
+        let stand_in = stand_in.filter(|_| !call.library().is_told_the_present(&watch));
+        let shared = self.backlog.answer(shard).filter(|_| !may_span_shards(api, &watch));
+        let (response, start) = match (stand_in, shared) {
+            (_, Some(response))
+                if watch.start_revision == 0 || watch.start_revision > revision(&response) =>
+            {
+                (response, Start::Begun)
+            }
+            // Only the shard knows whether its start is compacted, so it asks that before its first page.
+            (Some(response), _) => (response, Start::Unconfirmed),
+            (_, Some(response)) if watch.start_revision > 0 => (response, Start::Unconfirmed),
+            _ => match self.begin(shard, &watch).await? {
+                Some(begun) => (begun, Start::Begun),
+                // Only the shard can tell where a watch from now on begins.
+                None if watch.start_revision <= 0 => (cancelled(SHARD_IS_STUCK), Start::Stuck),
+                None => (WatchResponse::default(), Start::Stuck),
+            },
+        };
         Ok(Some(Begun { shard, watch, room, response, start }))
     }
 
@@ -528,13 +539,6 @@ impl Watches {
     ) -> Result<Option<WatchResponse>, Status> {
         if self.stuck_at.get(&shard).is_some_and(|at| at.elapsed() < OUTAGE) {
             return Ok(None);
-        }
-        // Only the shard knows whether a start is compacted, or a range has come to span shards.
-        let may_branch = self.call.connection.api.cluster.partitioning.has_branches();
-        let may_share = watch.start_revision == 0 && (watch.range_end.is_empty() || !may_branch);
-        if let Some(revision) = self.backlog.revision(shard).filter(|_| may_share) {
-            let header = Some(ResponseHeader { revision, ..Default::default() });
-            return Ok(Some(WatchResponse { header, ..Default::default() }));
         }
         // Meanwhile no watch that waits for its shard may end the call.
         let (_served, asked_at) = (self.call.served.clone(), Instant::now());

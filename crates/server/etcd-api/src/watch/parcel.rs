@@ -14,6 +14,7 @@ use records::watch::EncodedPage;
 use tokio::sync::Notify;
 use xxhash_rust::xxh3::Xxh3Default;
 
+use super::revision;
 use super::source::{Page, Source};
 use crate::connection::Connection;
 use crate::grpc::{self, Outgoing};
@@ -132,6 +133,19 @@ impl Parcel {
         let room = vec![quota.page_of_backlog().await];
         let source = Source { api, shard: self.shard, client: quota.client };
         let mut page = source.page(&self.watch, quota, room).await.ok()?;
+        // Where a page ends depends on what other watches have read.
+        while page.response.event_count() < self.events {
+            let start_revision = revision(&page.response.rest) + 1;
+            let is_further =
+                (page.watch.start_revision + 1..=revision(&self.rest)).contains(&start_revision);
+            if page.response.rest.canceled || !is_further {
+                return None;
+            }
+            let watch = WatchCreateRequest { start_revision, ..self.watch.clone() };
+            let next = source.page(&watch, quota, page.room).await.ok()?;
+            page.response.append(next.response);
+            page = Page { response: page.response, ..next };
+        }
         // There may be more by now.
         page.response.truncate(self.events);
         page.response.rest = self.rest.clone();

@@ -5,17 +5,17 @@
 //! looked up once for each length that some stem has, and those are few: watches are mostly on
 //! keys of the same shape.
 //!
-//! A client can make that slow, with many lengths or with many ranges of one stem. Then each sleeper
-//! is looked up among the changed keys instead.
+//! That is slow if the changes far outnumber the sleepers, and a client can make it slow, with many
+//! lengths or with many ranges of one stem. Then each sleeper is looked up among the changed keys instead.
 
 use std::collections::{BTreeMap, HashMap};
 
 use bytes::Bytes;
 use etcd_proto::WatchCreateRequest;
-use records::watch::{Change, ChangedKeys};
+use records::watch::{Change, Run};
 use tokio::sync::oneshot;
 
-/// Going by stems may take this many steps for each change and each sleeper, as sorting would.
+/// Going by stems may take this many steps for each sleeper, as looking it up would.
 const STEPS_EACH: usize = 16;
 /// Hashing or comparing so many bytes of a key is one more step.
 const STEP_BYTES: usize = 64;
@@ -70,20 +70,20 @@ impl Sleepers {
         }
     }
 
-    pub fn wake_concerned(&mut self, changes: &[Change], quiet_until: i64) {
-        let mut steps_left = STEPS_EACH * (changes.len() + self.count);
-        for change in changes {
+    pub fn wake_concerned(&mut self, run: &Run, quiet_until: i64) {
+        let mut steps_left = STEPS_EACH * self.count;
+        for change in run.changes() {
             let Some(beds) = self.concerned_by(change, &mut steps_left) else {
-                return self.wake_concerned_by_any(&ChangedKeys::of(changes), quiet_until);
+                return self.wake_concerned_by_any(run, quiet_until);
             };
             beds.iter().for_each(|bed| self.wake(bed, quiet_until));
         }
     }
 
-    fn wake_concerned_by_any(&mut self, keys: &ChangedKeys, quiet_until: i64) {
+    fn wake_concerned_by_any(&mut self, run: &Run, quiet_until: i64) {
         let mut beds = Vec::new();
         for (stem, sleepers) in self.by_stem_length.values().flatten() {
-            let concerned = sleepers.iter().filter(|(_, sleeper)| keys.may_concern(&sleeper.watch));
+            let concerned = sleepers.iter().filter(|(_, sleeper)| run.may_concern(&sleeper.watch));
             beds.extend(concerned.map(|(&number, _)| Bed { stem: stem.clone(), number }));
         }
         beds.iter().for_each(|bed| self.wake(bed, quiet_until));
@@ -92,6 +92,7 @@ impl Sleepers {
     /// `None` if it runs out of steps.
     fn concerned_by(&self, change: &Change, steps_left: &mut usize) -> Option<Vec<Bed>> {
         let mut beds = Vec::new();
+        *steps_left = steps_left.checked_sub(1)?;
         for (&length, stems) in self.by_stem_length.range(..=change.key.len()) {
             *steps_left = steps_left.checked_sub(1 + length / STEP_BYTES)?;
             let Some((stem, sleepers)) = stems.get_key_value(&change.key[..length]) else {

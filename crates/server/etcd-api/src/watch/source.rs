@@ -14,7 +14,7 @@ use keeper_server::Handle;
 use parking_lot::Mutex;
 use paxos::ShardId;
 use prost::Message;
-use records::watch::EncodedPage;
+use records::watch::{EncodedPage, History, Shared};
 use records::{Budget, Rejection};
 use serde::{Deserialize, Serialize};
 use store::{ClientId, Meter, Metered};
@@ -40,6 +40,9 @@ const QUESTION_BYTES: usize = 128;
 /// A small page ends once it is past the first of these, so any revision of 96 KiB fits in the second.
 const SMALL_PAGE_BYTES: usize = 32 << 10;
 pub const SMALL_PAGE: Budget = Budget { response_bytes: 128 << 10, ..SHORT_READ };
+
+/// For the [`History`] of all shards together. With one shard, it holds the largest revision.
+const HISTORY_BYTES: usize = 64 << 20;
 
 pub struct Tails(Vec<ShardTails>);
 
@@ -307,8 +310,7 @@ impl Local<'_> {
         nudge: impl Future<Output = ()>,
     ) -> Result<Lull, Status> {
         // No change announces that a range has come to span shards. The next page will tell.
-        let may_branch =
-            self.api.cluster.partitioning.has_branches() && !watch.range_end.is_empty();
+        let may_branch = may_span_shards(self.api, watch);
         let impatience = async {
             tokio::select! {
                 () = nudge => {}
@@ -346,10 +348,17 @@ impl Local<'_> {
     ) -> Outcome<Bytes> {
         let tail = self.tail().await?;
         // As with reads, a few recent events take less time than waking another thread does.
-        if let (snapshot, Some(recent)) = &tail.since(watch.start_revision)? {
+        if let Some(from) = Some(tail.since(watch.start_revision)?).filter(|it| it.recent.is_some())
+        {
             let response_bytes = budget.response_bytes.min(SMALL_READ.response_bytes);
-            let (view, budget) = (snapshot.in_memory(), Budget { response_bytes, ..budget });
-            let page = records::watch::page(&view, Some(recent), watch, page_bytes, budget);
+            let (view, budget) = (from.snapshot.in_memory(), Budget { response_bytes, ..budget });
+            let page = records::watch::page(
+                &view,
+                Shared { history: None, ..from.shared() },
+                watch,
+                page_bytes,
+                budget,
+            );
             if !is_cold(&page) && !is_over_budget(&page) {
                 return sorted_out(page);
             }
@@ -358,10 +367,11 @@ impl Local<'_> {
         let (watch, guard, taken) = (watch.clone(), ReadGuard::new(), std::mem::take(room));
         let progress = Some(guard.progress());
         let make = move || {
-            let page = tail.since(watch.start_revision).map(|(snapshot, recent)| {
-                let view = Metered { view: &snapshot, meter: &Meter::new(usize::MAX, progress) };
+            let page = tail.since(watch.start_revision).map(|from| {
+                let view =
+                    Metered { view: &from.snapshot, meter: &Meter::new(usize::MAX, progress) };
                 view.meter.gathering(|| {
-                    records::watch::page(&view, recent.as_ref(), &watch, page_bytes, budget)
+                    records::watch::page(&view, from.shared(), &watch, page_bytes, budget)
                 })
             });
             (page, taken)
@@ -392,7 +402,8 @@ impl Local<'_> {
         let mut tail = self.place().lock();
         tail.take_if(|tail| tail.has_ended());
         tail.iter().for_each(|tail| tail.renew(erased_up_to));
-        let start = || Tail::start(self.keeper.clone(), store, snapshot.clone(), revision);
+        let history = History::new(HISTORY_BYTES / self.api.tails.0.len());
+        let start = || Tail::start(self.keeper.clone(), store, snapshot.clone(), revision, history);
         Ok((tail.get_or_insert_with(start).clone(), snapshot.into_reader()))
     }
 
@@ -412,6 +423,11 @@ impl Local<'_> {
         });
         read.await
     }
+}
+
+/// Whether its range may come to span shards. Only the shard can tell if it has.
+pub fn may_span_shards(api: &Api, watch: &WatchCreateRequest) -> bool {
+    api.cluster.partitioning.has_branches() && !watch.range_end.is_empty()
 }
 
 fn split(page: Result<Bytes, Rejection>) -> Result<EncodedPage, Status> {

@@ -13,7 +13,7 @@ use keeper::Refusal;
 use keeper_server::Handle;
 use parking_lot::Mutex;
 use records::Failure;
-use records::watch::{Recent, Run};
+use records::watch::{History, Recent, Run, Shared};
 use serde::{Deserialize, Serialize};
 use store::Snapshot;
 use tokio::time::{sleep, timeout};
@@ -28,9 +28,8 @@ const CONFIRM_INTERVAL: Duration = Duration::from_secs(1);
 const CONFIRM_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a tail goes on after its last use.
 pub const LINGER: Duration = Duration::from_secs(10);
-/// It reads the log no more often than this. Each turn wakes threads, and the watches that it wakes
-/// ask for a read index, which takes about as long.
-const TURN_INTERVAL: Duration = Duration::from_millis(5);
+/// What watches have read of the history is dropped once none has been behind for this long.
+const HISTORY_LINGER: Duration = Duration::from_secs(2);
 const READ_BYTES: usize = 4 << 20;
 
 /// `None` once it has ended.
@@ -40,10 +39,26 @@ struct State {
     /// No older than `recent`.
     snapshot: Snapshot,
     recent: Recent,
+    history: Arc<History>,
+    history_used_at: Instant,
     /// As of the last watch to begin, which may have been told of later changes than a hidden delete.
     erased_up_to: i64,
     sleepers: Sleepers,
     used_at: Instant,
+}
+
+/// What [`records::watch::page`] needs for a page from some revision on.
+pub struct PageSource {
+    pub snapshot: Snapshot,
+    pub recent: Option<Recent>,
+    history: Arc<History>,
+}
+
+impl PageSource {
+    pub fn shared(&self) -> Shared<'_> {
+        let applied = self.snapshot.applied();
+        Shared { recent: self.recent.as_ref(), history: Some(&self.history), applied }
+    }
 }
 
 /// What a watch learns by waiting.
@@ -57,12 +72,20 @@ pub struct Lull {
 
 impl Tail {
     /// `snapshot` is confirmed and at `revision`. `store` was the keeper's before it was asked for.
-    pub fn start(keeper: Handle, store: u32, snapshot: Snapshot, revision: i64) -> Arc<Self> {
+    pub fn start(
+        keeper: Handle,
+        store: u32,
+        snapshot: Snapshot,
+        revision: i64,
+        history: History,
+    ) -> Arc<Self> {
         // The state's snapshot may be renewed before the task first runs, so that gets its own.
         let (recent, from) = (Recent::after(revision), (snapshot.clone(), revision));
         let state = State {
             snapshot,
             recent,
+            history: Arc::new(history),
+            history_used_at: Instant::now(),
             erased_up_to: 0,
             sleepers: Sleepers::default(),
             used_at: Instant::now(),
@@ -84,9 +107,14 @@ impl Tail {
         });
     }
 
-    /// What [`records::watch::page`] needs for a page from `revision` on.
-    pub fn since(&self, revision: i64) -> Result<(Snapshot, Option<Recent>), Status> {
-        self.with(|state| (state.snapshot.clone(), state.recent.since(revision)))
+    pub fn since(&self, revision: i64) -> Result<PageSource, Status> {
+        self.with(|state| {
+            let recent = state.recent.since(revision);
+            if recent.is_none() {
+                state.history_used_at = Instant::now();
+            }
+            PageSource { snapshot: state.snapshot.clone(), recent, history: state.history.clone() }
+        })
     }
 
     /// Returns as soon as there may be news for `watch`, or else after `impatience`.
@@ -131,10 +159,14 @@ impl Tail {
         store: u32,
         (mut seen, mut revision): (Snapshot, i64),
     ) -> Option<()> {
-        let mut applied = keeper.applied();
+        let (mut applied, mut noted_at) = (keeper.applied(), None);
         let is_in_use =
             |state: &State| !state.sleepers.is_empty() || state.used_at.elapsed() < LINGER;
         while self.0.lock().as_ref().is_some_and(is_in_use) {
+            if noted_at.is_none_or(|at: Instant| at.elapsed() >= CONFIRM_INTERVAL) {
+                keeper.note_watched();
+                noted_at = Some(Instant::now());
+            }
             let end = seen.applied();
             let news = async {
                 applied.wait_for(|now| now.store != store || now.end > end).await.map(|now| *now)
@@ -154,10 +186,9 @@ impl Tail {
                 break;
             }
             // Even without news: an old snapshot would keep the values that died last on the disk.
-            let (tail, next_turn) = (self.clone(), sleep(TURN_INTERVAL));
+            let tail = self.clone();
             // The store remembers its fault, and the keeper acts on it.
             (seen, revision) = off_thread(move || tail.advance(&seen, revision)).await.ok()?;
-            next_turn.await;
         }
         None
     }
@@ -178,9 +209,11 @@ impl Tail {
             }
         }
         // An older one would hold on to segments that cleaning is done with.
-        if let Some(state) = &mut *self.0.lock() {
+        let unused = self.0.lock().as_mut().and_then(|state| {
             state.move_to(&now);
-        }
+            (state.history_used_at.elapsed() > HISTORY_LINGER).then(|| state.history.clone())
+        });
+        unused.iter().for_each(|history| history.clear());
         Ok((now, revision))
     }
 
@@ -201,7 +234,7 @@ impl State {
 
     fn add(&mut self, run: Run) {
         let before = self.recent.revision();
-        self.sleepers.wake_concerned(run.changes(), before);
+        self.sleepers.wake_concerned(&run, before);
         self.recent.push(run);
     }
 }

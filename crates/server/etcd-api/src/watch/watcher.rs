@@ -10,6 +10,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep};
 use tonic::Status;
 
+use super::progress::ProgressRequest;
 use super::source::{Page, Source};
 use super::tail::Lull;
 use super::{Call, Contents, cancelled, revision};
@@ -41,7 +42,7 @@ pub struct Watcher {
     shard: ShardId,
     /// Its start revision moves on, and is always the first that the client has not been told of.
     watch: WatchCreateRequest,
-    progress_requests: watch::Receiver<()>,
+    progress_requests: watch::Receiver<Arc<ProgressRequest>>,
     /// Progress is to be reported on reaching this revision.
     progress_goal: Option<i64>,
     spoke_at: Instant,
@@ -140,8 +141,10 @@ impl Watcher {
     async fn step(&mut self, source: Source<'_>) -> Result<Option<WatchResponse>, Status> {
         // A request counts as seen only once it has a goal, since the shard may fail to give one.
         let mut requests = self.progress_requests.clone();
-        if requests.borrow_and_update().has_changed() {
-            let begun = source.begin(&self.watch).await?;
+        let request =
+            Some(requests.borrow_and_update()).filter(|it| it.has_changed()).map(|it| it.clone());
+        if let Some(request) = request {
+            let begun = request.confirm(source, &self.watch).await?;
             // A refusal names no revision, and a tail that is behind would still give pages. A watch
             // that is only compacted has its goal, and the tail may have all that it needs.
             if !begun.cancel_reason.is_empty() {

@@ -36,6 +36,12 @@ impl EncodedPage {
         self.count
     }
 
+    /// Goes on with the page that follows it.
+    pub fn append(&mut self, next: Self) {
+        self.events = [&self.events[..], &next.events].concat().into();
+        (self.rest, self.count) = (next.rest, self.count + next.count);
+    }
+
     /// Keeps only the first so many events.
     pub fn truncate(&mut self, count: usize) {
         let mut end = 0;

@@ -2,11 +2,14 @@
 //!
 //! Every change is a version, and versions lie in the order they were written, so writes do
 //! nothing more for the sake of watchers. One that keeps up is served from [`Recent`], which is
-//! filled from the log's end. One that is further behind is served from the store's history.
+//! filled from the log's end. One that is further behind is served from the store's [`History`].
+//! Both hold changes in [`Run`]s, which all watches share.
 
 mod encoded;
 mod erased;
+mod history;
 mod recent;
+mod run;
 
 use std::borrow::Borrow;
 
@@ -14,7 +17,7 @@ use bytes::Bytes;
 use etcd_proto::event::EventType;
 use etcd_proto::watch_create_request::FilterType;
 use etcd_proto::{Event, KeyValue, WatchCreateRequest, WatchResponse};
-use itertools::Itertools;
+use paxos::Slot;
 use prost::Message;
 use store::{Error, Meter, Metered, Payload, View};
 
@@ -25,7 +28,9 @@ use crate::{Budget, Failure, check_range, deletion};
 pub use encoded::EncodedPage;
 use erased::Erased;
 pub use erased::{MISSED_ERASURE, erased_up_to};
-pub use recent::{Recent, Run};
+pub use history::History;
+pub use recent::Recent;
+pub use run::Run;
 
 /// A full page ends with the first revision that takes it past either of these.
 pub const PAGE_BYTES: usize = 1 << 20;
@@ -62,10 +67,18 @@ impl Change {
 
     /// Whether `watch` is yet to be told of it.
     pub fn concerns(&self, watch: &WatchCreateRequest) -> bool {
-        let filter = if self.facts.is_some() { FilterType::Noput } else { FilterType::Nodelete };
         is_in_range(&self.key, watch)
             && self.stamp.revision >= watch.start_revision
-            && !watch.filters.contains(&filter.into())
+            && !watch.filters.contains(&self.hidden_by().into())
+    }
+
+    fn hidden_by(&self) -> FilterType {
+        if self.facts.is_some() { FilterType::Noput } else { FilterType::Nodelete }
+    }
+
+    /// Its memory in a [`Run`], without its value.
+    fn weight(&self) -> usize {
+        size_of::<Self>() + size_of::<u32>() + self.key.len()
     }
 
     fn event(&self, view: &impl View, with_previous: bool) -> Result<Event, Error> {
@@ -97,34 +110,15 @@ impl Change {
     }
 }
 
-/// The keys of some changes, sorted so that a watch can be looked up among them.
-pub struct ChangedKeys<'a> {
-    /// With the filter that hides them.
-    by_kind: [(FilterType, Vec<&'a [u8]>); 2],
-    last_revision: i64,
-}
-
-impl<'a> ChangedKeys<'a> {
-    pub fn of(changes: &'a [Change]) -> Self {
-        let keys = |is_put| {
-            let changes = changes.iter().filter(|change| change.facts.is_some() == is_put);
-            changes.map(|change| &change.key[..]).sorted_unstable().collect()
-        };
-        Self {
-            by_kind: [(FilterType::Noput, keys(true)), (FilterType::Nodelete, keys(false))],
-            last_revision: changes.last().map_or(0, |change| change.stamp.revision),
-        }
-    }
-
-    /// True if any of the changes [concerns](Change::concerns) `watch`, and seldom otherwise.
-    pub fn may_concern(&self, watch: &WatchCreateRequest) -> bool {
-        watch.start_revision <= self.last_revision
-            && self.by_kind.iter().any(|(filter, keys)| {
-                let first = keys.get(keys.partition_point(|key| *key < &watch.key[..]));
-                first.is_some_and(|key| is_in_range(key, watch))
-                    && !watch.filters.contains(&(*filter).into())
-            })
-    }
+/// What the watches of one store share, for a page from one view of it.
+#[derive(Clone, Copy)]
+pub struct Shared<'a> {
+    /// From [`Recent::since`]. The view must be no older.
+    pub recent: Option<&'a Recent>,
+    /// Without it, a page that needs the history fails with [`Error::WouldBlock`].
+    pub history: Option<&'a History>,
+    /// The first slot that the view does not show.
+    pub applied: Slot,
 }
 
 fn is_in_range(key: &[u8], watch: &WatchCreateRequest) -> bool {
@@ -169,17 +163,16 @@ pub fn begin(view: &impl View, watch: &WatchCreateRequest) -> Result<WatchRespon
 /// longer known, the page is a cancellation instead. If it has a `compact_revision` without being
 /// one, an erasure lies ahead, and the watch must ask for every page up to its cancellation there.
 ///
-/// `recent` comes from [`Recent::since`], and `view` must be no older. The page ends with the first
-/// revision that takes it past `page_bytes`.
+/// The page ends at the latest with the first revision that takes it past `page_bytes`.
 pub fn page(
     view: &impl View,
-    recent: Option<&Recent>,
+    shared: Shared,
     watch: &WatchCreateRequest,
     page_bytes: usize,
     mut budget: Budget,
 ) -> Result<Bytes, Failure> {
     let mut encoded = Vec::new();
-    let rest = visit_page(view, recent, watch, page_bytes, &mut |event| {
+    let rest = visit_page(view, shared, watch, page_bytes, &mut |event| {
         budget.respond(response::field_bytes(event.encoded_len()))?;
         response::append(&mut encoded, EVENTS, &event);
         Ok(())
@@ -193,7 +186,7 @@ pub fn page(
 /// Returns the page without its events.
 fn visit_page(
     view: &impl View,
-    recent: Option<&Recent>,
+    Shared { recent, history, applied }: Shared,
     watch: &WatchCreateRequest,
     page_bytes: usize,
     visit: &mut dyn FnMut(Event) -> Result<(), Failure>,
@@ -233,8 +226,9 @@ fn visit_page(
     };
     let page = Page { view, watch, erased, compacted: counters.compacted, page_bytes, visit };
     if let Some(recent) = recent.filter(|_| !page.erased.concerns(watch)) {
-        return page.fill(recent.changes(watch.start_revision).map(Ok), recent.revision());
+        return page.fill(recent.changes(watch).map(Ok), recent.revision());
     }
+    let history = history.ok_or(Error::WouldBlock)?;
     let first = first_revision(view, &counters, watch)?;
     if watch.start_revision < first {
         return Ok(compacted(&counters, first));
@@ -244,10 +238,10 @@ fn visit_page(
         Err(Error::TooMuchWork) => watch.start_revision,
         first => first?.unwrap_or(counters.revision + 1),
     };
-    let mut changes = Version::scan(view, Stamp { revision, change: 0 })
-        .map(|found| found.map(|(stamp, _, version)| Change::new(stamp, version, None)));
+    let history = history::Reader { history, view, applied, revision: counters.revision };
+    let (mut changes, last) = history.changes(watch, revision)?;
     let first = page.read_ahead(&mut changes)?;
-    page.fill(first.into_iter().map(Ok).chain(changes), counters.revision)
+    page.fill(first.into_iter().map(Ok).chain(changes), last)
 }
 
 /// The second before which the first change from `revision` on was written. A stand-in has none itself.
@@ -284,7 +278,7 @@ impl<V: View> Page<'_, V> {
         {
             let record = change.facts.map(|facts| Record { stamp: change.stamp, facts });
             bytes += change.key.len();
-            if let Some(record) = record.filter(|_| change.concerns(self.watch)) {
+            if let Some(record) = record.filter(|_| !self.erased.covers(&change)) {
                 let values = 1 + usize::from(self.watch.prev_kv);
                 bytes += size_of::<Event>() + values * record.facts.value_bytes as usize;
                 places.push(taken.len());
@@ -300,7 +294,7 @@ impl<V: View> Page<'_, V> {
         Ok(taken)
     }
 
-    /// `changes` are all that may concern the watch, up to revision `last`.
+    /// `changes` are all that concern the watch, up to revision `last`.
     fn fill(
         self,
         changes: impl Iterator<Item = Result<impl Borrow<Change>, Error>>,
@@ -327,16 +321,14 @@ impl<V: View> Page<'_, V> {
             }
             self.erased.stand_ins(self.watch, next..revision).try_for_each(&mut *self.visit)?;
             next = revision + 1;
-            if change.concerns(self.watch) {
-                // As in etcd, the previous value is left out once its revision is compacted.
-                let mut event =
-                    change.event(self.view, self.watch.prev_kv && revision > self.compacted)?;
-                if let Some((kv, reading_at)) = event.kv.as_mut().zip(reading_at.as_ref()) {
-                    kv.written_before = reading_at(change.date_seconds) + 1;
-                }
-                bytes += event_bytes(&event);
-                (self.visit)(event)?;
+            // As in etcd, the previous value is left out once its revision is compacted.
+            let mut event =
+                change.event(self.view, self.watch.prev_kv && revision > self.compacted)?;
+            if let Some((kv, reading_at)) = event.kv.as_mut().zip(reading_at.as_ref()) {
+                kv.written_before = reading_at(change.date_seconds) + 1;
             }
+            bytes += event_bytes(&event);
+            (self.visit)(event)?;
         }
         let last = last.min(end);
         self.erased.stand_ins(self.watch, next..last + 1).try_for_each(self.visit)?;

@@ -12,13 +12,13 @@ use etcd_proto::{RangeRequest, TxnResponse};
 use prost::Message;
 use rand::prelude::*;
 use records::Request;
-use records::watch::{Recent, Run};
+use records::watch::{History, Recent, Run, Shared};
 use store::Snapshot;
 
 use crate::counts::{open, options};
 use crate::erasure::{begin, done};
 use crate::rig::*;
-use crate::watch::{page, watch};
+use crate::watch::watch;
 
 const KEYS: std::ops::Range<u32> = 100..140;
 
@@ -59,9 +59,10 @@ impl Watcher {
         Self { keys: keys_in(view, 0).unwrap(), revision: records::revision(view).unwrap() }
     }
 
-    fn read_a_page(&mut self, view: &Snapshot, recent: &Recent, page_bytes: usize) {
+    fn read_a_page(&mut self, view: &Snapshot, shared: Shared, page_bytes: usize) {
         let watch = watch("1", "2", self.revision + 1);
-        let page = page(view, Some(recent), &watch, page_bytes, UNLIMITED).unwrap();
+        let page = records::watch::page(view, shared, &watch, page_bytes, UNLIMITED).unwrap();
+        let page = <etcd_proto::WatchResponse as prost::Message>::decode(page).unwrap();
         if page.canceled {
             return *self = Self::listing(view);
         }
@@ -72,7 +73,7 @@ impl Watcher {
                 (EventType::Delete, key) => self.keys.remove(&key),
             };
         }
-        if self.revision == recent.revision() {
+        if self.revision == records::revision(view).unwrap() {
             assert_eq!(self.keys, Self::listing(view).keys, "a watcher's copy");
         }
     }
@@ -91,8 +92,13 @@ fn write(rng: &mut StdRng, revision: i64) -> Request {
 fn mix(seed: u64) {
     println!("seed {seed}");
     let (mut rig, rng) = (open(options(4)), &mut StdRng::seed_from_u64(seed));
+    let history = History::new(usize::MAX);
     let (mut views, mut recent) = (VecDeque::from([rig.reader.snapshot()]), Recent::after(1));
-    let mut watchers = [0.9, 0.3, 0.1, 0.1, 0.05].map(|pace| (pace, Watcher::listing(&views[0])));
+    let mut watchers = [0.9, 0.3, 0.1, 0.1, 0.05]
+        .repeat(2)
+        .into_iter()
+        .map(|pace| (pace, Watcher::listing(&views[0])))
+        .collect::<Vec<_>>();
     for _ in 0..300 {
         if rng.random_bool(0.08) {
             begin(&mut rig, rng.random(), &rng.random_range(10..14).to_string());
@@ -116,9 +122,11 @@ fn mix(seed: u64) {
                 slot = slot + 1;
             }
         }
-        for (pace, watcher) in &mut watchers {
+        for (number, (pace, watcher)) in watchers.iter_mut().enumerate() {
+            let recent = (number % 2 == 0).then_some(&recent);
+            let shared = Shared { recent, history: Some(&history), applied: view.applied() };
             if rng.random_bool(*pace) {
-                watcher.read_a_page(&view, &recent, *[2000, 1 << 20].choose(rng).unwrap());
+                watcher.read_a_page(&view, shared, *[2000, 1 << 20].choose(rng).unwrap());
             }
         }
         views.push_front(view);

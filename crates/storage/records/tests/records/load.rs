@@ -51,8 +51,7 @@ fn events_from(rig: &Rig, start_revision: i64) -> Result<WatchResponse, Failure>
     let (key, range_end) = (bytes("\0"), bytes("\0"));
     let all =
         WatchCreateRequest { key, range_end, start_revision, prev_kv: true, ..Default::default() };
-    let page = watch::page(&rig.reader.snapshot(), None, &all, usize::MAX, UNLIMITED)?;
-    Ok(WatchResponse::decode(page).unwrap())
+    crate::watch::page(&rig.reader.snapshot(), None, &all, usize::MAX, UNLIMITED)
 }
 
 fn any_write(rng: &mut StdRng) -> Request {

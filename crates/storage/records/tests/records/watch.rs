@@ -1,15 +1,16 @@
 //! A watch gets every event of its range, in whole revisions, or is told that it cannot.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 
 use config::Tuning;
 use etcd_proto::{WatchCreateRequest, WatchResponse};
 use prost::Message;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use records::watch::{EncodedPage, PAGE_BYTES, Recent, Run, begin};
+use records::watch::{EncodedPage, History, PAGE_BYTES, Recent, Run, Shared, begin};
 use records::{Budget, Failure, Request, Retention};
-use store::{Snapshot, View};
+use store::{Meter, Metered, Snapshot, View};
 
 use crate::history::Counting;
 use crate::rig::*;
@@ -29,8 +30,15 @@ pub fn page(
     page_bytes: usize,
     budget: Budget,
 ) -> Result<WatchResponse, Failure> {
-    let page = records::watch::page(view, recent, watch, page_bytes, budget)?;
+    let history = History::new(0);
+    let page =
+        records::watch::page(view, Shared { recent, ..only(&history) }, watch, page_bytes, budget)?;
     Ok(WatchResponse::decode(page).unwrap())
+}
+
+/// For pages that all come from one view.
+pub fn only(history: &History) -> Shared<'_> {
+    Shared { recent: None, history: Some(history), applied: Default::default() }
 }
 
 pub fn told(page: &WatchResponse) -> Vec<Told> {
@@ -122,7 +130,7 @@ fn a_page_needs_just_the_room_that_its_events_take_and_is_cut_between_them() {
     };
     let encoded = |response_bytes| {
         let budget = Budget { response_bytes, ..UNLIMITED };
-        records::watch::page(&view, None, &watch, PAGE_BYTES, budget)
+        records::watch::page(&view, only(&History::new(0)), &watch, PAGE_BYTES, budget)
     };
     assert!(encoded(bytes_of(&whole) - 1).is_err());
     let encoded = encoded(bytes_of(&whole)).unwrap();
@@ -175,4 +183,96 @@ fn a_quiet_watch_catches_up_without_passing_over_all_changes() {
     let pages = pages(&view, None, watch("patient/", "patient0", 1));
     assert_eq!(pages, [[(20_002, "patient/1".into(), 1)]]);
     assert!(view.1.get() < 20, "{} lookups", view.1.get());
+}
+
+/// Every event up to the view's revision, from a `history` that other watches use too.
+fn caught_up(view: &impl View, history: &History, mut watch: WatchCreateRequest) -> Vec<Told> {
+    let mut events = Vec::new();
+    while watch.start_revision <= records::revision(view).unwrap() {
+        let page = records::watch::page(view, only(history), &watch, PAGE_BYTES, UNLIMITED);
+        let page = WatchResponse::decode(page.unwrap()).unwrap();
+        events.extend(told(&page));
+        watch.start_revision = page.header.unwrap().revision + 1;
+    }
+    events
+}
+
+#[test]
+fn watches_that_share_the_history_are_each_told_just_their_own_changes() {
+    let (mut rig, mut recent) = (Rig::new(FOREVER), Recent::after(1));
+    let (mut rng, mut all, mut versions) = (StdRng::seed_from_u64(0), Vec::new(), BTreeMap::new());
+    let mut revision = 1;
+    // Each round's delete is one revision that takes several parts.
+    for _ in 0..2 {
+        let mut requests = Vec::new();
+        for first in (10_000..19_000).step_by(100) {
+            revision += 1;
+            let keys = (first..first + 100).rev().chain([rng.random_range(20_000..20_010)]);
+            let keys: Vec<i32> = keys.collect();
+            for &key in &keys {
+                let version = *versions.entry(key).and_modify(|it| *it += 1).or_insert(1);
+                all.push((revision, key.to_string(), version));
+            }
+            requests.push(txn(keys.into_iter().map(|key| put(key, ""))));
+        }
+        revision += 1;
+        all.extend(
+            versions.extract_if(..20_000, |_, _| true).map(|it| (revision, it.0.to_string(), 0)),
+        );
+        write(&mut rig, &mut recent, requests.into_iter().chain([delete("1", "2")]));
+    }
+    let view = rig.reader.snapshot();
+    for history in [History::new(usize::MAX), History::new(2 << 20)] {
+        for _ in 0..25 {
+            let key = rng.random_range(10_000..20_010);
+            let end = key + [1, 300, 6000][rng.random_range(0..3)];
+            let mut watch =
+                watch(&key.to_string(), &end.to_string(), rng.random_range(1..=revision));
+            watch.filters.extend([None, None, Some(0), Some(1)][rng.random_range(0..4)]);
+            let expected = all.iter().filter(|(revision, changed, version)| {
+                (key..end).contains(&changed.parse().unwrap())
+                    && *revision >= watch.start_revision
+                    && !watch.filters.contains(&i32::from(*version == 0))
+            });
+            let expected = Vec::from_iter(expected.cloned());
+            assert!(caught_up(&view, &history, watch.clone()) == expected, "{key}..{end}");
+            watch.start_revision = watch.start_revision.max(2);
+            assert!(
+                pages(&view, Some(&recent), watch.clone()).concat() == expected,
+                "{key}..{end}"
+            );
+        }
+    }
+}
+
+#[test]
+fn only_the_first_watch_that_catches_up_passes_over_the_changes() {
+    let mut rig = Rig::new(FOREVER);
+    rig.write_all((0..90).map(|n| txn((0..100).map(|m| put(10_000 + 100 * n + m, "")))));
+    rig.write_all([delete("1", "2")]);
+    let (view, history) = (rig.reader.snapshot(), History::new(usize::MAX));
+    let work = |key: &str| {
+        let meter = &Meter::new(usize::MAX, None);
+        assert_eq!(
+            caught_up(&Metered { view: &view, meter }, &history, watch(key, "", 2)).len(),
+            2
+        );
+        meter.spent()
+    };
+    let (first, second) = (work("10000"), work("12000"));
+    assert!(second * 20 < first, "{first} and {second}");
+}
+
+#[test]
+fn a_view_takes_no_history_that_was_read_from_a_later_one() {
+    let (mut rig, history) = (Rig::new(FOREVER), History::new(usize::MAX));
+    rig.write_all([put("a", "")]);
+    let earlier = rig.reader.snapshot();
+    rig.write_all([put("a", "")]);
+    let events = |view: &Snapshot| {
+        let shared = Shared { applied: view.applied(), ..only(&history) };
+        let page = records::watch::page(view, shared, &watch("a", "", 2), PAGE_BYTES, UNLIMITED);
+        WatchResponse::decode(page.unwrap()).unwrap().events.len()
+    };
+    assert_eq!([events(&rig.reader.snapshot()), events(&earlier)], [2, 1]);
 }

@@ -30,6 +30,43 @@ fn a_read_at_any_keeper_waits_for_no_acceptor() {
 }
 
 #[test]
+fn standbys_hear_of_each_commit_at_once_only_while_one_is_watched() {
+    let mut story = settled(None);
+    let [leader, standbys @ ..] = story.roles().map(|it| usize::from(it.0));
+    let mut longest_lag = |watched: Option<usize>| {
+        let applied =
+            |story: &Story, it: usize| story.world.keepers[it].snapshot().unwrap().applied();
+        let lags = (0..10).map(|_| {
+            if let Some(it) = watched {
+                story.world.keepers[it].deliver(Input::Watched, &mut story.world.cx);
+            }
+            let before = applied(&story, leader);
+            story.world.call(leader, true);
+            while applied(&story, leader) == before {
+                story.wait(MS);
+            }
+            let (end, since) = (applied(&story, leader), story.world.cx.now);
+            while standbys.iter().any(|&it| applied(&story, it) < end) {
+                story.wait(MS);
+            }
+            let lag = story.world.cx.now - since;
+            story.wait(437 * MS);
+            lag
+        });
+        // What was asked before has run out by the eighth.
+        lags.collect::<Vec<_>>()
+            .into_iter()
+            .skip(if watched.is_some() { 0 } else { 7 })
+            .max()
+            .unwrap()
+    };
+    let lags = [Some(standbys[0]), Some(standbys[1]), None].map(&mut longest_lag);
+    // So long may a commit otherwise wait for the next batch.
+    let held_back = 10 * MS;
+    assert!(lags[0].max(lags[1]) < held_back && lags[2] > held_back, "{lags:?}");
+}
+
+#[test]
 fn acceptors_confirm_reads_if_that_is_set_or_a_keeper_is_away() {
     let (mut set, mut short) = (settled(Some(ConfirmReads::Acceptors)), settled(None));
     let away = short.roles()[2];

@@ -47,7 +47,7 @@ There were 168 MB of 8 KB records, `hot_bytes` of 16 MiB at keepers, files of 2 
 | The same through the proxy | Bucket and disk together held 340 to 370 MB, but 270 of that stayed on the disk | **`hot_bytes` was not kept** |
 | Refilling a keeper, an acceptor, and all keepers from acceptors | 2.6, 1.2 and 14 s | Not compared with the bucket's own rate |
 
-Under overwrites through the proxy the mover fell behind. The two cores were full, and it also deleted objects one after another before each round of uploads. It now deletes eight at once. That was not measured again.
+Under overwrites through the proxy the mover fell behind. The two cores were full, and it also deleted objects one after another before each round of uploads. It now deletes eight at once. In a second run the disk held 36 to 43 MB in the last three rounds, which is still above the bound. That run wrote only 700 records a second against 1,200, so it does not show what the change gains.
 The peak's p99 and CPU were not measured.
 
 An idle node read 5 to 10 MB a second from its bucket, in 13 requests, and the leader made 12 more for challenges. That is the scrub's least pace.
@@ -57,8 +57,8 @@ An idle node read 5 to 10 MB a second from its bucket, in 13 requests, and the l
 - The first test of erasure passed without the wait for the sweep, because its mover always ran before the next look. It now lets the store work without a mover.
 - A file ends only between slots, so a keeper passes `hot_bytes` by one batch. That matters only near the least setting.
 - `inspect` said nothing of the objects that it had not seen. It now counts them.
-- `campaign -hot` ran four rounds to their end: two soaks of 77 faults in all, on a build that allowed `hot_bytes` of 64 KiB, and two of fetching. Four rounds of damage and backfill stopped because they look for files on the disk, and one ran out of time.
-  Those rounds need to learn about objects. The others were not run.
+- `campaign -hot` passed two soaks of 77 faults in all, on a build that allowed `hot_bytes` of 64 KiB, two rounds of fetching, and one of erasure twice. Six runs of other rounds stopped because they look for files on the disk, and need to learn about objects.
+  Two ran out of time at the lowest priority. One of those was run again, and got past that step. The other rounds were not run.
 
 ## What is open
 

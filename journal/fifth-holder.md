@@ -43,8 +43,8 @@ With `keeper-b1` dead the median rises by 10 ms, where it rose by 19. With all o
 
 - **The model** has a new step, `--unanswered`: a share leaves, and its answer is lost or a full disk turns it away. Without it every share is acknowledged at once, and nobody is ever a fifth holder.
   Seven acceptors with two liars, one term without a standby and two such steps give 5,127 states. From each, a successor is tried, and no property breaks. If the acceptor ignores the flag, the search finds a stall.
-- **The simulator** checks each fifth holder's share and the four others'. About nine seeds in ten reach one. Only 2,500 seeds ran on the final rule: 1,000 plain, 1,000 with liars, and 500 with liars and moves. All passed, as did 3,000 on an earlier form. The aim was 200,000, and the machine was too busy.
-- **Mutants:** eight of the nine in `fifth-holder.toml` were seen caught. `fifth-before-the-upgrade` is left to the seeds, and has not been tried on them.
+- **The simulator** checks each fifth holder's share and the four others'. About nine seeds in ten reach one. Only 2,500 seeds ran on the final rule: 1,000 plain, 1,000 with liars, and 500 with liars and moves. All passed, as did 3,000 on an earlier form. Another 16,000 passed later, on f7337536: 5,500 plain, 5,500 with liars, and 5,000 with liars and moves. The aim was 200,000, and the machine was too busy.
+- **Mutants:** all nine in `fifth-holder.toml` were seen caught. `fifth-before-the-upgrade` is left to the seeds, and seed 26 catches it.
 
 ## Copies that always race
 

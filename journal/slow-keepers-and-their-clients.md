@@ -37,7 +37,7 @@ A capped disk still took 1.8 to 2.9 s to replace in the simulator, because a sta
 Only the wait of entries that have already committed counts now, which equal disks hardly have.
 
 On real processes at 4,500 writes/s, a leader with half a disk gave way after 1.1 s. It had taken 11 s at 6,000. In `story::capacities`, 79 of 80 capped disks and links under 0.3 to 100 MB/s lost the lead within 3 s.
-One link, at 57% of 12 MB/s, did not, and that was not traced. With all keepers capped alike, the lead stayed in 40 of 40, and no keeper was shedding at the end. The thousand seeds of equal machines were not run.
+One link, at 57% of 12 MB/s, did not, and that was not traced. With all keepers capped alike, the lead stayed in 40 of 40, and no keeper was shedding at the end. The thousand seeds of equal machines ran for 400 s without a failure, but not to their end.
 
 ## The trials stay
 

@@ -1,7 +1,7 @@
 # The ordered thread, and what the build can give
 
 **Problem.** The `keeper`, `executor` and `applier` threads take 52 µs of a write at 40,000 a second, and should take 20. The plan was a value plane,
-which takes values off the `keeper` thread. **It was not built, and those threads cost what they did.** This entry says why, and what was tried beside it.
+which takes values off the `keeper` thread. **It was not built, and those threads cost what they did.** This entry says why, and what was tried beside it. It is now [a patch](the-value-plane.md).
 
 ## What a value plane could save
 

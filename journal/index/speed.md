@@ -8,6 +8,7 @@
 - [the-cost-of-a-slot](../the-cost-of-a-slot.md): fewer Accepts for acceptors that no commit waits for, and why links keep rustls's records.
 - [an-idle-cluster](../an-idle-cluster.md): what pings and probes cost, and why TLS is seeded by the kernel.
 - [spreading-values](../spreading-values.md): each keeper sends the values that it took, what that costs in CPU, and what limits one log on one machine.
+- [the-value-plane](../the-value-plane.md): a patch by which values leave the ordered thread and are named in runs, and why that thread still costs its wakes.
 - [cleaning-at-the-peak](../cleaning-at-the-peak.md): pacing by a forecast, the ten-minute run, and where a write's time goes.
 - [a-head-start-for-cleaning](../a-head-start-for-cleaning.md): why writers waited for a compactor that was not busy, and a lane for the copying.
 - [shared-disk](../shared-disk.md): what sets the tail, and a feed that was a core's work.

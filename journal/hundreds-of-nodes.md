@@ -44,7 +44,10 @@ Two runs of one build differ by as much as these rows do. The aim of 0.03 cores 
 the keeper's thread, the links' threads and the timers each wake 200 to 400 times a second.
 
 With 24 shards on 128 nodes, `status`, `apply`, `upgrade` (with nothing to raise), `audit` and `backup` each took 3 s at most.
-With 110 shards, the 589 processes got too little CPU on the crowded machine, and did not serve within a minute. They took 15 GB together, and no keeper over 64 MiB.
+With 589 nodes and only 6 shards, most of them holding none, the cluster served after 16 s. `status` took 2 s, `apply` 11 s, and `audit` and `backup` about 1 s.
+
+**With 589 nodes and 110 shards it did not serve within a minute,** in two tries. The crowded machine gave each keeper 0.011 and 0.023 cores, which is less than it takes when idle, and links timed out.
+So that size is untried. The nodes took 16 GB together, and no keeper over 66 MiB.
 
 ## Why loads gave up
 

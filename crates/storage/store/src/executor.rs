@@ -301,6 +301,7 @@ impl Executor {
         self.history_bytes = self.machine.history_bytes(&self.tx)?;
         let run = Run {
             now: work.now,
+            commands: self.work_done.len(),
             before,
             after: self.tx.totals(),
             history_bytes: self.history_bytes,

@@ -88,6 +88,7 @@ pub(crate) struct Pacer {
 #[derive(Clone, Copy)]
 pub(crate) struct Run {
     pub now: SystemTime,
+    pub commands: usize,
     pub before: Totals,
     pub after: Totals,
     /// How many of the live bytes are history.
@@ -300,6 +301,7 @@ mod tests {
         let now = SystemTime::UNIX_EPOCH;
         Run {
             now,
+            commands: 0,
             before,
             after,
             history_bytes: 0,

@@ -24,13 +24,21 @@ const PAUSE_FOR_ROOM_MAX: Duration = Duration::from_secs(30);
 /// About as many reads as a solid-state disk serves at once.
 const READ_AHEAD_ROWS: usize = 32;
 
+/// A whole chunk holds the executor for some 10 ms. So once runs have this many commands, each takes
+/// only a piece: about a millisecond's rows, or more in step with the commands.
+const BUSY_COMMANDS: usize = 32;
+const PIECE_ROWS_MIN: usize = 512;
+const PIECE_ROWS_PER_COMMAND: usize = 3;
+
 pub(crate) struct Rewriter {
     pub pacer: Pacer,
     pub rewritten: RewrittenSlots,
     options: Options,
-    /// By first slot: the rest of a chunk whose values are being dealt afresh, and chunks that came
-    /// before an earlier one was finished.
+    /// By first slot: the rest of a chunk that is taken in pieces or whose values are being dealt afresh,
+    /// and chunks that came before an earlier one was finished.
     waiting: BTreeMap<Slot, Chunk>,
+    /// The most of a recent run.
+    commands: usize,
     cold: ColdRows,
     redeal_credit_bytes: i64,
     last_run: Option<SystemTime>,
@@ -46,6 +54,7 @@ impl Rewriter {
             rewritten: RewrittenSlots::default(),
             options,
             waiting: BTreeMap::new(),
+            commands: 0,
             cold: ColdRows::default(),
             redeal_credit_bytes: 0,
             last_run: None,
@@ -63,6 +72,7 @@ impl Rewriter {
     ) -> Result<Vec<Draft>> {
         self.waiting.extend(chunk.map(|it| (it.slots.start, it)));
         assert!(self.waiting.len() <= CHUNKS_OUT_MAX);
+        self.commands = run.commands.max(self.commands * 7 / 8);
         self.pacer.count(run);
         self.earn_credit(run);
         tx.allow_garbage(self.pacer.budget(run.after).garbage_bytes_max);
@@ -98,7 +108,7 @@ impl Rewriter {
         self.redeal_credit_bytes = self.redeal_credit_bytes.saturating_add(earned as i64).min(most);
     }
 
-    /// Leaves in `chunk` the rows that must wait for the pace of values.
+    /// Leaves in `chunk` the rows that must wait for a later run.
     fn rewrite_chunk(
         &mut self,
         chunk: &mut Chunk,
@@ -114,10 +124,16 @@ impl Rewriter {
         let is_wanted =
             |old: &super::OldRow| old.row.address().is_some_and(|it| before.is_to_be_redealt(it));
         let mut announced = 0;
-        while let Some(old) = chunk
-            .rows
-            .pop_front_if(|old| !(may_pause && is_wanted(old) && self.redeal_credit_bytes <= 0))
+        let mut rows_left = match may_pause && !run.is_tight && self.commands >= BUSY_COMMANDS {
+            true => PIECE_ROWS_MIN.max(PIECE_ROWS_PER_COMMAND * self.commands),
+            false => usize::MAX,
+        };
+        while rows_left > 0
+            && let Some(old) = chunk
+                .rows
+                .pop_front_if(|old| !(may_pause && is_wanted(old) && self.redeal_credit_bytes <= 0))
         {
+            rows_left -= 1;
             let is_redealt = is_wanted(&old) && self.redeal_credit_bytes > 0;
             if is_redealt {
                 let next = chunk.rows.iter().filter(|it| is_wanted(it)).map(|it| &it.row);

@@ -28,15 +28,19 @@ const SAMPLED_LOOKUPS: usize = 8;
 const ASKING_LANES_MAX: usize = 4;
 const LOOKUPS_PER_ASKING_LANE: usize = 40;
 
+/// Takes lanes only if one of the first lookups `needed_disk`. Blocks that are new after a checkpoint
+/// are as slow, and then starting threads holds up a run for longer than it saves.
 pub fn map_without_waiting<T: Send + Sync>(
     keys: &[&[u8]],
+    needed_disk: impl Fn(&T) -> bool,
     find: impl Fn(&[u8]) -> T + Sync,
 ) -> Vec<T> {
     let ((sample, rest), start) = (keys.split_at(keys.len().min(SAMPLED_LOOKUPS)), Instant::now());
     let mut found = Vec::with_capacity(keys.len());
     found.extend(sample.iter().map(|key| find(key)));
     let lanes = ASKING_LANES_MAX.min(rest.len() / LOOKUPS_PER_ASKING_LANE);
-    if lanes > 1 && start.elapsed() > ASKING_LOOKUP * SAMPLED_LOOKUPS as u32 {
+    let is_slow = start.elapsed() > ASKING_LOOKUP * SAMPLED_LOOKUPS as u32;
+    if lanes > 1 && is_slow && found.iter().any(needed_disk) {
         found.extend(map_in_lanes(rest, lanes, &find));
     } else {
         found.extend(rest.iter().map(|key| find(key)));

@@ -120,7 +120,12 @@ impl Checkpoint for Tables {
     fn get_all(&self, keys: &[&[u8]], wait: Wait) -> Vec<Result<Option<Row>>> {
         match wait {
             Wait::ForDisk => lanes::map(keys, |key| self.get(key, wait)),
-            _ => lanes::map_without_waiting(keys, |key| self.get(key, wait)),
+            _ => {
+                // Those that are not to be asked for have been already.
+                let needed_disk =
+                    |it: &_| wait == Wait::Never || matches!(it, Err(Error::WouldBlock));
+                lanes::map_without_waiting(keys, needed_disk, |key| self.get(key, wait))
+            }
         }
     }
 

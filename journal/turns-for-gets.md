@@ -30,8 +30,6 @@ At 40,000 on one keeper it takes 60 and 30. We take the fixed part to be cold ca
 
 ## Gets by the turn
 
-This is [a patch](attempts/turns-for-gets.patch), and not yet in the product: its merge with stale reads and with the moving of a slow keeper's clients was not tested in time.
-
 Gets of up to sixteen records are answered by the turn (`etcd-api/gets.rs`). One task takes all that a thread has read for a certificate and a shard, asks for one confirmation, reads one snapshot, and waits once for the audit file.
 It only gives successful answers. Any other get goes down the general path with its message unread, and takes the turn's confirmation along, so that a cold read does not wait for a second one.
 
@@ -53,7 +51,7 @@ So a read gains about 12% at 40,000 a second on one keeper, and little or nothin
 
 ## Tried, and not kept
 
-The first two patches build on an earlier form of the one for gets.
+The first two patches build on an earlier form of `gets.rs`.
 
 | option | result |
 |---|---|

@@ -259,12 +259,20 @@ impl Request {
     }
 
     pub fn note_message(&mut self, bytes: usize) {
-        (self.request_bytes, self.marks_micros[0]) = (bytes as u32, micros(self.elapsed()));
+        self.request_bytes = bytes as u32;
+        self.mark_once(0);
     }
 
     /// It has been checked, and goes to its shard.
     pub fn note_dispatch(&mut self) {
-        self.marks_micros[1] = micros(self.elapsed());
+        self.mark_once(1);
+    }
+
+    /// A get that leaves its turn passes the first stages again.
+    fn mark_once(&mut self, stage: usize) {
+        if self.marks_micros[stage] == 0 {
+            self.marks_micros[stage] = micros(self.elapsed());
+        }
     }
 
     /// It had its answer after `took`.

@@ -69,7 +69,7 @@ pub struct ConnectionLoad {
 }
 
 /// Counts one call until it is dropped, which is also how a call that is given up ends.
-struct Admitted<'a> {
+pub struct Admitted<'a> {
     admission: &'a Admission,
     connection: &'a ConnectionLoad,
     began: Instant,
@@ -145,7 +145,8 @@ impl Admission {
         }
     }
 
-    fn enter<'a>(&'a self, connection: &'a ConnectionLoad) -> Option<Admitted<'a>> {
+    /// `None` if there is no room now.
+    pub fn enter<'a>(&'a self, connection: &'a ConnectionLoad) -> Option<Admitted<'a>> {
         let claim = ELBOW_ROOM * (connection.inside.load(Relaxed) + 1);
         let mut load = self.load.lock();
         if !load.admits(connection.client, claim) {
@@ -155,6 +156,12 @@ impl Admission {
         *load.by_client.entry(connection.client).or_default() += 1;
         connection.inside.fetch_add(1, Relaxed);
         Some(Admitted { admission: self, connection, began: Instant::now(), end: End::GivenUp })
+    }
+}
+
+impl Admitted<'_> {
+    pub fn answered(mut self) {
+        self.end = End::Answered;
     }
 }
 

@@ -53,12 +53,8 @@ impl Calls {
         Self { transport: agenda.clone().into(), guards, agenda }
     }
 
-    /// The task's budget is left to the transport. Calls are limited by the time that they take.
     pub fn start(&self, call: impl Future<Output = ()> + Send + 'static) {
-        let agenda = self.agenda.clone();
-        let (call, handle) = async_task::spawn(unconstrained(call), move |it| agenda.add(it));
-        handle.detach();
-        self.agenda.add(call);
+        self.agenda.start(call);
     }
 
     pub fn agenda(&self) -> Arc<Agenda> {
@@ -108,6 +104,14 @@ impl Drop for Calls {
 }
 
 impl Agenda {
+    /// The task's budget is left to the transport. Calls are limited by the time that they take.
+    pub fn start(self: &Arc<Self>, call: impl Future<Output = ()> + Send + 'static) {
+        let agenda = self.clone();
+        let (call, handle) = async_task::spawn(unconstrained(call), move |it| agenda.add(it));
+        handle.detach();
+        self.add(call);
+    }
+
     /// Whether the transport or a call waits for the thread.
     pub fn has_work(&self) -> bool {
         let woken = self.0.lock();

@@ -2,22 +2,25 @@
 
 use std::future::poll_fn;
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::task::Poll;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use h2::RecvStream;
+use keeper_server::Confirmation;
+use parking_lot::Mutex;
 use reactors::Place;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tonic::{Code, Status};
 use trail::{Action, Keys, Touch, Witness};
 
 use crate::answer::Answer;
 use crate::audit::{self, User};
+use crate::calls::Agenda;
 use crate::cork::Progress;
 use crate::elections::Election;
 use crate::grpc::{self, Incoming, MESSAGE_BYTES_MAX, Responder, decode};
@@ -35,12 +38,14 @@ use crate::receipt::Receipts;
 use crate::rights::{Caller, Need};
 use crate::shedding::{Arrival, Inquiry};
 use crate::tables::{self, Tables};
-use crate::{Api, errors, gateway, gzip, operations, stale, turns, watch};
+use crate::{Api, errors, gateway, gets, gzip, operations, stale, thread_share, turns, watch};
 
 /// A call that its client gives up may still be in the keeper's queues, so it goes on taking room.
 /// A name can thus give up some 16,000 calls at once, and twice as many each second.
 const ABANDONED_BYTES: usize = 18 << 10;
 const ABANDONED_TIME: Duration = Duration::from_millis(500);
+/// How long a get may take to send its message after its headers, and still join a turn.
+const MESSAGE_PATIENCE: Duration = Duration::from_millis(100);
 
 pub struct Connection {
     pub api: Arc<Api>,
@@ -56,6 +61,10 @@ pub struct Connection {
     /// False once GOAWAY has been sent.
     pub is_open: AtomicBool,
     pub has_copied_trail: Arc<AtomicBool>,
+    /// Of its session's task. The gateway's connections have none.
+    pub agenda: OnceLock<Arc<Agenda>>,
+    /// How many of its calls are in [turns](gets).
+    pub gets: AtomicUsize,
     first_call_at: OnceLock<Instant>,
     was_admitted: AtomicBool,
     pub sending: Progress,
@@ -64,10 +73,23 @@ pub struct Connection {
     pub gateway: tokio::sync::OnceCell<Arc<gateway::Gateway>>,
 }
 
-/// A call with one request and one response, apart from its body.
-struct Unary {
+/// A call with one request and one response, which has been given room.
+pub struct Unary {
+    pub asked: Asked,
+    pub body: Inflow,
+    pub to: Responder,
+    pub meter: meters::Request,
+    pub room: Grant,
+    reads_status: bool,
+    _entry: tables::Entry,
+}
+
+/// What is known of a [`Unary`] apart from its body.
+pub struct Asked {
     method: Method,
-    metadata: Metadata,
+    pub metadata: Metadata,
+    /// See [`Terms::confirmation`].
+    pub confirmation: Mutex<Option<Confirmation>>,
     stranger: Option<Stranger>,
     /// If it has this, it must be screened, and so takes no shorter way.
     arrival: Option<Arrival>,
@@ -103,6 +125,8 @@ impl Connection {
             inquiry: Arc::default(),
             is_open: AtomicBool::new(true),
             has_copied_trail: Arc::default(),
+            agenda: OnceLock::new(),
+            gets: AtomicUsize::new(0),
             first_call_at: OnceLock::new(),
             was_admitted: AtomicBool::new(false),
             sending,
@@ -146,9 +170,14 @@ impl Connection {
                 let stranger = self.stranger(&call);
                 let may_shed = metadata.is_sent_again && matches!(method, Method::Kv(_));
                 let arrival = may_shed.then(|| self.api.shedding.arrive(&self.inquiry)).flatten();
-                let unary = Unary { method, metadata, stranger, arrival, is_in_log: false };
-                let held = (entry, meter, room);
-                this.serve_unary(unary, reads_status, call.into_body(), to, held).boxed()
+                let is_get = matches!(method, Method::Kv(KvMethod::Range))
+                    && stranger.is_none()
+                    && arrival.is_none();
+                let (confirmation, body) = (Mutex::default(), Inflow::new(call.into_body()));
+                let asked =
+                    Asked { method, metadata, confirmation, stranger, arrival, is_in_log: false };
+                let call = Unary { asked, body, to, meter, room, reads_status, _entry: entry };
+                if is_get { this.begin_get(call)? } else { this.serve_unary(call).boxed() }
             }
             Route::RangeStream => {
                 let (to, meter, room) = admit(to)?;
@@ -190,6 +219,27 @@ impl Connection {
         })
     }
 
+    /// Runs the rest of a call's work.
+    pub fn start(&self, call: impl Future<Output = ()> + Send + 'static) {
+        match self.agenda.get() {
+            Some(agenda) => agenda.start(call),
+            None => drop(tokio::spawn(thread_share::in_turns(self.quota.client, call))),
+        }
+    }
+
+    fn begin_get(self: Arc<Self>, mut call: Unary) -> Option<BoxFuture<'static, ()>> {
+        if call.body.poll_first(&mut Context::from_waker(Waker::noop())).is_ready() {
+            return gets::join_turn(&self, call).map(|call| self.serve_unary(call).boxed());
+        }
+        // Go's library often sends the headers ahead.
+        Some(Box::pin(async move {
+            _ = timeout(MESSAGE_PATIENCE, poll_fn(|cx| call.body.poll_first(cx).map(drop))).await;
+            if let Some(call) = gets::join_turn(&self, call) {
+                Box::pin(self.serve_unary(call)).await;
+            }
+        }))
+    }
+
     /// Takes room for a call, or refuses it.
     fn admit(
         &self,
@@ -218,58 +268,58 @@ impl Connection {
         Some((to, room))
     }
 
-    async fn serve_unary(
-        self: Arc<Self>,
-        mut call: Unary,
-        reads_status: bool,
-        body: RecvStream,
-        mut to: Responder,
-        (_entry, mut meter, mut room): (tables::Entry, meters::Request, Grant),
-    ) {
-        let answer = {
-            let mut answer = pin!(self.answer(&mut call, body, &mut meter));
-            poll_fn(|context| match answer.as_mut().poll(context) {
-                Poll::Ready(answer) => Poll::Ready(Some(answer)),
-                Poll::Pending => to.poll_reset(context).map(|_| None),
-            })
-            .await
-        };
-        let Some(answer) = answer else {
-            drop((to, meter));
-            room.overdraw(ABANDONED_BYTES);
-            return Box::pin(sleep(ABANDONED_TIME)).await;
-        };
-        let (answer, took) = (answer.map_err(|it| self.api.closing.redirect(it)), meter.elapsed());
-        turns::note_call(took);
-        meter.note_answer(answer.as_ref().map_or(0, |it| it.response.len()), took);
-        self.await_mark_in_trail(took, call.is_in_log).await;
-        let staleness = meter.stale_seconds();
-        meter.end(metering::outcome(&answer));
-        match answer {
-            Ok(answer) => {
-                let header = self.api.header(answer.shard);
-                let response = answer.into_response(room);
-                if let Some(seconds) = staleness {
-                    return Box::pin(self.respond_stale(to, &header, response, seconds)).await;
+    /// Not an `async fn`, whose future would hold `call` twice.
+    pub fn serve_unary(self: Arc<Self>, call: Unary) -> impl Future<Output = ()> {
+        let Unary { asked: mut call, body, mut to, mut meter, mut room, reads_status, _entry } =
+            call;
+        async move {
+            let _entry = _entry;
+            let answer = {
+                let mut answer = pin!(self.answer(&mut call, body, &mut meter));
+                poll_fn(|context| match answer.as_mut().poll(context) {
+                    Poll::Ready(answer) => Poll::Ready(Some(answer)),
+                    Poll::Pending => to.poll_reset(context).map(|_| None),
+                })
+                .await
+            };
+            let Some(answer) = answer else {
+                drop((to, meter));
+                room.overdraw(ABANDONED_BYTES);
+                return Box::pin(sleep(ABANDONED_TIME)).await;
+            };
+            let (answer, took) =
+                (answer.map_err(|it| self.api.closing.redirect(it)), meter.elapsed());
+            turns::note_call(took);
+            meter.note_answer(answer.as_ref().map_or(0, |it| it.response.len()), took);
+            self.await_mark_in_trail(took, call.is_in_log).await;
+            let staleness = meter.stale_seconds();
+            meter.end(metering::outcome(&answer));
+            match answer {
+                Ok(answer) => {
+                    let header = self.api.header(answer.shard);
+                    let response = answer.into_response(room);
+                    if let Some(seconds) = staleness {
+                        return Box::pin(self.respond_stale(to, &header, response, seconds)).await;
+                    }
+                    grpc::respond(to, &header, response, &self.sending, &self.tables).await;
                 }
-                grpc::respond(to, &header, response, &self.sending, &self.tables).await;
+                // Its message could not be read. To gRPC, HTTP's 400 is INTERNAL too.
+                Err(status) if !reads_status && status.code() == Code::Internal => {
+                    Fault::Body.answer(to, Some(status), Some(room), &self.tables);
+                }
+                Err(status) => grpc::fail(to, status),
             }
-            // Its message could not be read. To gRPC, HTTP's 400 is INTERNAL too.
-            Err(status) if !reads_status && status.code() == Code::Internal => {
-                Fault::Body.answer(to, Some(status), Some(room), &self.tables);
-            }
-            Err(status) => grpc::fail(to, status),
         }
     }
 
     async fn answer(
         self: &Arc<Self>,
-        call: &mut Unary,
-        body: RecvStream,
+        call: &mut Asked,
+        body: Inflow,
         meter: &mut meters::Request,
     ) -> Result<Answer, Status> {
         let Self { api, quota, .. } = &**self;
-        let Unary { method, metadata, stranger, arrival, is_in_log } = call;
+        let Asked { method, metadata, confirmation, stranger, arrival, is_in_log } = call;
         let is_txn = matches!(method, Method::Kv(KvMethod::Txn));
         let more_bytes = if is_txn { api.txn_limits().bytes } else { 0 };
         let bytes_max = MESSAGE_BYTES_MAX + more_bytes.saturating_sub(records::WRITE_BYTES_MAX);
@@ -292,8 +342,9 @@ impl Connection {
                 let mut moved = meter.take();
                 let call = async move {
                     let (_operations, mut is_in_log) = (operations, false);
+                    let asked = (&metadata, &Mutex::default());
                     let answer =
-                        connection.kv(method, message, &metadata, &mut moved, &mut is_in_log).await;
+                        connection.kv(method, message, asked, &mut moved, &mut is_in_log).await;
                     (answer, moved, is_in_log)
                 };
                 let answer;
@@ -301,7 +352,9 @@ impl Connection {
                     Box::pin(api.large_calls.clone().run(Box::pin(call))).await;
                 answer
             }
-            Method::Kv(method) => self.kv(method, message, metadata, meter, is_in_log).await,
+            Method::Kv(method) => {
+                self.kv(method, message, (metadata, confirmation), meter, is_in_log).await
+            }
             // Boxed, so that every other call's task need not have room for it.
             Method::Election(method) => {
                 Box::pin(Election::new(self.clone(), metadata.clone()).answer(method, message))
@@ -318,7 +371,7 @@ impl Connection {
         bytes_max: usize,
     ) -> impl Future<Output = Result<(Bytes, impl Sized), Status>> {
         let stranger = self.stranger(&call);
-        self.receive_body(call.into_body(), bytes_max, stranger)
+        self.receive_body(Inflow::new(call.into_body()), bytes_max, stranger)
     }
 
     /// A caller that was admitted once is not asked again before its message is read: its connection
@@ -337,12 +390,11 @@ impl Connection {
 
     async fn receive_body(
         &self,
-        body: RecvStream,
+        mut stream: Inflow,
         bytes_max: usize,
         stranger: Option<Stranger>,
     ) -> Result<(Bytes, impl Sized), Status> {
         let Self { api, caller, quota, .. } = self;
-        let mut stream = Inflow::new(body);
         // Before a revoked client can take up memory.
         if let Some(stranger) = stranger {
             let _unread = quota.unread(CALL_WINDOW_BYTES)?;
@@ -376,7 +428,7 @@ impl Connection {
         &self,
         kind: KvMethod,
         message: Bytes,
-        metadata: &Metadata,
+        (metadata, confirmation): (&Metadata, &Mutex<Option<Confirmation>>),
         meter: &mut meters::Request,
         is_in_log: &mut bool,
     ) -> Result<Answer, Status> {
@@ -398,8 +450,8 @@ impl Connection {
         // Kept as it came: decoded, a nested transaction is thirty times the size.
         let read = is_read.then_some(message);
         let witness = &if is_read { Witness::default() } else { self.witness(&mut entry) };
-        let terms =
-            Terms { deadline: metadata.deadline, ids: &ids, shard: metadata.shard, witness };
+        let Metadata { deadline, shard, .. } = *metadata;
+        let terms = Terms { deadline, ids: &ids, shard, witness, confirmation };
         meter.note_dispatch();
         if stale::is_asked_for(&request, permit) {
             return Box::pin(self.read_even_if_stale(request, permit, terms, meter, entry)).await;
@@ -536,7 +588,7 @@ mod tests {
 
     #[test]
     fn a_call_is_charged_for_the_size_of_its_task() {
-        fn task_bytes<A, B, C, D, E, F, Task>(_: impl Fn(A, B, C, D, E, F) -> Task) -> usize {
+        fn task_bytes<A, B, Task>(_: impl Fn(A, B) -> Task) -> usize {
             size_of::<Task>()
         }
         assert!(task_bytes(Connection::serve_unary) + (1 << 10) <= crate::quota::CALL_BYTES);

@@ -10,6 +10,7 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
@@ -41,7 +42,7 @@ const STREAMED_BYTES_MAX: usize = 80 << 10;
 /// A shorter piece of a message is copied, or it would keep a buffer of many times its size.
 const SLICE_BYTES_MIN: usize = 4 << 10;
 /// A longer response is handed to the connection only as fast as the client takes it.
-const UNPACED_BYTES_MAX: usize = 64 << 10;
+pub const UNPACED_BYTES_MAX: usize = 64 << 10;
 /// How long a client may leave a message half sent or half read, with memory held for it.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -97,6 +98,23 @@ impl Incoming {
         }
         Ok(self.arrived)
     }
+}
+
+/// A call's one message, if it is short and uncompressed, and has come in one frame. It is left to
+/// be read, as a copy.
+pub fn peek_message(stream: &mut Inflow, length_max: usize) -> Option<Bytes> {
+    let Poll::Ready(Some(frame)) = stream.poll_first(&mut Context::from_waker(Waker::noop()))
+    else {
+        return None;
+    };
+    let ([0, length @ ..], message) = frame.split_first_chunk::<PREFIX_BYTES>()? else {
+        return None;
+    };
+    if message.len() > length_max || u32::from_be_bytes(*length) as usize != message.len() {
+        return None;
+    }
+    *frame = Bytes::copy_from_slice(frame);
+    Some(frame.slice(PREFIX_BYTES..))
 }
 
 /// The requests of a call that takes any number.
@@ -245,6 +263,13 @@ impl Outgoing {
         _ = self.stream.send_trailers(trailers);
     }
 
+    /// Like [`Self::end`] with OK, at less cost.
+    fn succeed(mut self) {
+        let mut trailers = HeaderMap::with_capacity(1);
+        trailers.insert(Status::GRPC_STATUS, HeaderValue::from_static("0"));
+        _ = self.stream.send_trailers(trailers);
+    }
+
     /// For an answer that is not gRPC.
     pub fn end_without_status(mut self) -> Option<()> {
         self.stream.send_data(self.tables.piece(Bytes::new(), Bytes::new()), true).ok()
@@ -329,15 +354,28 @@ pub async fn respond(
     progress: &Progress,
     tables: &Arc<Tables>,
 ) {
+    if response.len() <= UNPACED_BYTES_MAX {
+        return respond_at_once(to, header, response, tables);
+    }
     let Some(mut outgoing) = Outgoing::begin(to, tables) else { return };
     let front = front(header, &mut response);
     if outgoing.queue(front, response.split_to(response.len().min(UNPACED_BYTES_MAX))).is_some()
-        && (response.is_empty()
-            || Box::pin(outgoing.pace(response, || progress.is_recent())).await.is_some())
+        && Box::pin(outgoing.pace(response, || progress.is_recent())).await.is_some()
     {
-        let mut trailers = HeaderMap::with_capacity(1);
-        trailers.insert(Status::GRPC_STATUS, HeaderValue::from_static("0"));
-        _ = outgoing.stream.send_trailers(trailers);
+        outgoing.succeed();
+    }
+}
+
+/// For a response of up to [`UNPACED_BYTES_MAX`].
+pub fn respond_at_once(
+    to: Responder,
+    header: &ResponseHeader,
+    mut response: Bytes,
+    tables: &Arc<Tables>,
+) {
+    let Some(mut outgoing) = Outgoing::begin(to, tables) else { return };
+    if outgoing.queue(front(header, &mut response), response).is_some() {
+        outgoing.succeed();
     }
 }
 

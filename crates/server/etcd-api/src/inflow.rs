@@ -5,13 +5,15 @@
 
 use std::future::poll_fn;
 use std::pin::pin;
-use std::task::Poll;
+use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use h2::{FlowControl, RecvStream};
 
 pub struct Inflow {
     stream: RecvStream,
+    /// The first frame, if it has been [looked at](Self::poll_first). It still counts against the window.
+    peeked: Option<Bytes>,
     /// Copied out of HTTP/2's buffers, and still counted against the window.
     gathered: Vec<u8>,
     fault: Option<h2::Error>,
@@ -19,7 +21,20 @@ pub struct Inflow {
 
 impl Inflow {
     pub fn new(stream: RecvStream) -> Self {
-        Self { stream, gathered: Vec::new(), fault: None }
+        Self { stream, peeked: None, gathered: Vec::new(), fault: None }
+    }
+
+    /// Ready once the call's first frame has come, or none can. It is left to be read, and that or a
+    /// copy must follow without a wait.
+    pub fn poll_first(&mut self, cx: &mut Context) -> Poll<Option<&mut Bytes>> {
+        if self.peeked.is_none() && self.fault.is_none() {
+            match std::task::ready!(self.stream.poll_data(cx)) {
+                Some(Ok(frame)) => self.peeked = Some(frame),
+                Some(Err(error)) => self.fault = Some(error),
+                None => {}
+            }
+        }
+        Poll::Ready(self.peeked.as_mut())
     }
 
     /// How much is unread, if no more can come.
@@ -39,7 +54,9 @@ impl Inflow {
 
     /// Lets the client send as much again. Giving up on it loses nothing.
     pub async fn next(&mut self) -> Result<Option<Bytes>, h2::Error> {
-        let piece = if self.gathered.is_empty() {
+        let piece = if let Some(frame) = self.peeked.take() {
+            frame
+        } else if self.gathered.is_empty() {
             self.fault.take().map_or(Ok(()), Err)?;
             let Some(frame) = self.stream.data().await else { return Ok(None) };
             frame?

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use etcd_proto::RangeRequest;
 use keeper_server::await_configuration;
-use keeper_server::{Command, Outdated};
+use keeper_server::{Command, Confirmation, Outdated};
 use paxos::ShardId;
 use records::{Budget, Failure, Rejection, Request, ResponseLimit};
 use store::{Progress, Reader, Snapshot};
@@ -93,7 +93,8 @@ impl Api {
             Ok(shard) if request.is_read_only() => {
                 meter.route(shard.0, meters::Kind::Read);
                 // Pinned here, or admission's future would hold a second copy of it.
-                let read = pin!(self.read(shard, request, quota));
+                let confirmation = terms.confirmation.lock().take();
+                let read = pin!(self.read_after(confirmation, shard, request, quota));
                 if self.staleness.is_at_hand(shard) {
                     return read.await;
                 }
@@ -215,17 +216,27 @@ impl Api {
         }
     }
 
-    /// One that lacks values is confirmed anew for each try, and so goes to the leader if this keeper
-    /// has fallen behind meanwhile.
     pub async fn read(
         &self,
         shard: ShardId,
         request: Request,
         quota: &ConnectionQuota,
     ) -> Outcome<Answer> {
+        self.read_after(None, shard, request, quota).await
+    }
+
+    /// One that lacks values is confirmed anew for each try, and so goes to the leader if this keeper
+    /// has fallen behind meanwhile.
+    async fn read_after(
+        &self,
+        mut confirmation: Option<Confirmation>,
+        shard: ShardId,
+        request: Request,
+        quota: &ConnectionQuota,
+    ) -> Outcome<Answer> {
         let (request, mut fetches) = (Arc::new(request), Default::default());
         loop {
-            match self.try_read(shard, &request, quota).await {
+            match self.try_read(confirmation.take(), shard, &request, quota).await {
                 Err(error) if Box::pin(self.has_fetched(shard, &mut fetches, &error)).await => {}
                 outcome => return outcome,
             }
@@ -234,13 +245,15 @@ impl Api {
 
     async fn try_read(
         &self,
+        confirmation: Option<Confirmation>,
         shard: ShardId,
         request: &Arc<Request>,
         quota: &ConnectionQuota,
     ) -> Outcome<Answer> {
-        let confirmed = match stale::is_accepted() {
-            true => Box::pin(self.confirmed_or_stale(shard)).await?,
-            false => self.host.read(shard).await,
+        let confirmed = match confirmation {
+            _ if stale::is_accepted() => Box::pin(self.confirmed_or_stale(shard)).await?,
+            Some(shared) => Box::pin(shared.or_another(&self.host, shard)).await,
+            None => self.host.read(shard).await,
         };
         let snapshot = match confirmed {
             Some(snapshot) => snapshot,

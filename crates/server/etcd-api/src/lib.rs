@@ -23,6 +23,7 @@ mod elections;
 mod errors;
 mod fetching;
 mod gateway;
+mod gets;
 mod grpc;
 mod gzip;
 mod head;

@@ -1,6 +1,8 @@
 //! What a call's gRPC [`Metadata`] says about how it is to be served.
 
 use http::{HeaderMap, HeaderValue};
+use keeper_server::Confirmation;
+use parking_lot::Mutex;
 use paxos::ShardId;
 use records::{Rejection, Request, RequestId};
 use store::ClientId;
@@ -60,6 +62,8 @@ pub struct Terms<'a> {
     pub ids: &'a [RequestId],
     pub shard: NamedShard,
     pub witness: &'a trail::Witness,
+    /// One that began after the call arrived. Only a read's first try may use it.
+    pub confirmation: &'a Mutex<Option<Confirmation>>,
 }
 
 /// The one shard whose keys a request or watch is to concern, as the call names it.

@@ -88,6 +88,7 @@ impl Connection {
     ) -> Result<Option<()>, Status> {
         let Self { api, caller, quota, .. } = self;
         let terms = Terms {
+            confirmation: &Default::default(),
             deadline: None,
             ids: &[],
             shard: NamedShard::of(call.headers()),

@@ -129,7 +129,12 @@ impl Gate {
 
     /// Whether [`Self::check`] would pass it without waiting.
     pub fn admits(&self, caller: &Caller) -> bool {
-        matches!(self.judge(caller, Need::Admission), Some(Ok(_)))
+        self.allows(caller, Need::Admission)
+    }
+
+    /// Whether the latest version that this keeper has heard of is for it.
+    pub fn allows(&self, caller: &Caller, need: Need) -> bool {
+        matches!(self.judge(caller, need), Some(Ok(_)))
     }
 
     /// Whether the latest version that this keeper has heard of is against it.

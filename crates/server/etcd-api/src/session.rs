@@ -118,6 +118,7 @@ impl Session {
         let pings = http.ping_pong().expect("taken once");
         let connection = Connection::new(api, place, caller, sending, receiving);
         let calls = Calls::new();
+        connection.agenda.get_or_init(|| calls.agenda());
         let vitals = Vitals {
             connection: connection.clone(),
             key_life: key_life.clone(),

@@ -55,7 +55,11 @@ impl Drop for Transfer {
 }
 
 pub fn note_call(took: Duration) {
-    ENDED_IN_TURN.set(ENDED_IN_TURN.get().and(Ended(1, took)));
+    note_calls(1, took);
+}
+
+pub fn note_calls(count: u32, each_took: Duration) {
+    ENDED_IN_TURN.set(ENDED_IN_TURN.get().and(Ended(count, each_took * count)));
 }
 
 pub fn wait_for_next() {

@@ -1,4 +1,5 @@
-//! [`Confirmations`] lets the many calls that want to be sure of their rights share a read index.
+//! Calls that share a read index: a turn's reads have one [`Confirmation`], and [`Confirmations`]
+//! gathers the many calls that want to be sure of their rights.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -9,12 +10,20 @@ use futures_util::future::{BoxFuture, Shared};
 use keeper::Refusal;
 use parking_lot::Mutex;
 use paxos::ShardId;
+use store::{Reader, Snapshot};
+
+use crate::{Host, await_configuration};
 
 /// The least time between two in one shard, so that refused clients cannot crowd out reads. They
 /// overlap, so a call waits for one round trip and not for the end of the last as well.
 const SPACING: Duration = Duration::from_millis(1);
 
 type Outcome = Result<(), Refusal>;
+
+/// One [`Host::read`], for reads that arrived before it began. It keeps no snapshot, so it may be
+/// held for long.
+#[derive(Clone)]
+pub struct Confirmation(Shared<BoxFuture<'static, Option<Reader>>>);
 
 #[derive(Default)]
 pub(crate) struct Confirmations(Arc<Mutex<HashMap<ShardId, Schedule>>>);
@@ -24,6 +33,33 @@ struct Schedule {
     /// One that has not yet begun.
     next: Option<Shared<BoxFuture<'static, Outcome>>>,
     last_began: Option<Instant>,
+}
+
+impl Confirmation {
+    pub fn begin(host: &Host, shard: ShardId) -> Self {
+        let host = host.clone();
+        Self(async move { Some(host.read(shard).await?.ok()?.into_reader()) }.boxed().shared())
+    }
+
+    /// `None` if it has failed. Rights that are checked afterwards are no older than the snapshot's.
+    pub async fn snapshot(&self, host: &Host) -> Option<Snapshot> {
+        let snapshot = self.0.clone().await?.snapshot();
+        await_configuration(host.identity(), snapshot.configuration_version()).await.ok()?;
+        Some(snapshot)
+    }
+
+    /// [`Host::read`], unless this one succeeds sooner.
+    pub async fn or_another(
+        self,
+        host: &Host,
+        shard: ShardId,
+    ) -> Option<Result<Snapshot, Refusal>> {
+        tokio::select! {
+            biased;
+            Some(snapshot) = self.snapshot(host) => Some(Ok(snapshot)),
+            another = host.read(shard) => another,
+        }
+    }
 }
 
 impl Confirmations {

@@ -46,6 +46,7 @@ use tokio::sync::{Semaphore, oneshot, watch};
 
 pub use calls::Answerer;
 pub use clock::Clock;
+pub use confirmations::Confirmation;
 pub use fetches::Fetches;
 pub use host::{CONFIGURATION_SHARD, Host, prepare, start};
 use keeper::{Input, Refusal, Status};

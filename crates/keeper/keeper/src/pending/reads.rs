@@ -17,6 +17,10 @@ use crate::settings::Settings;
 
 /// Five seconds of Larkspur's peak, in about 8 MB.
 const WAITING_MAX: usize = 100_000;
+/// An ask wakes six threads on three keepers, and costs as much as several reads. So while one is
+/// unanswered, asks are this far apart on average, after a burst of so many.
+const ASK_INTERVAL: Duration = Duration::from_micros(500);
+const ASK_BURST: u32 = 8;
 
 pub(crate) struct Reads {
     /// Oldest first. Those with a read index come before those without.
@@ -24,6 +28,8 @@ pub(crate) struct Reads {
     /// Starts at random, so that an answer meant for an earlier run matches no ask of this one.
     next_ask: u64,
     last_ask: Option<(Ballot, Duration)>,
+    /// When all asks so far would have been made, had they kept their interval.
+    paced_until: Duration,
     vouchers: Vouchers,
     /// The leader's latest read index, with the witnesses that must vouch for it.
     unconfirmed: Option<(Ballot, ReadIndex, Vec<Incarnation>)>,
@@ -43,6 +49,7 @@ impl Reads {
             waiting: VecDeque::new(),
             next_ask: random >> 1,
             last_ask: None,
+            paced_until: Duration::ZERO,
             vouchers: Vouchers::default(),
             unconfirmed: None,
         }
@@ -139,7 +146,14 @@ impl Reads {
         let (Some((leader, ballot)), Some(newest)) = (leader, newest) else { return };
         let patience = settings.timing().heartbeat * 4;
         let unanswered = self.last_ask.is_none_or(|(to, at)| to != ballot || now - at > patience);
-        if newest.ask == self.next_ask || unanswered {
+        let oldest = &self.waiting[self.waiting.partition_point(|read| read.point.is_some())];
+        let due_at = match oldest.ask == self.next_ask {
+            true => now,
+            false => self.paced_until.saturating_sub(ASK_INTERVAL * ASK_BURST),
+        };
+        if unanswered || newest.ask == self.next_ask && out.is_due(due_at, now) {
+            self.paced_until =
+                (self.paced_until + ASK_INTERVAL).clamp(now, now + ASK_INTERVAL * (ASK_BURST + 1));
             out.send(leader, Message::AskReadIndex { ask: self.next_ask });
             for witness in settings.keeper_ids().filter(|_| has_witnesses) {
                 out.send(witness, Message::AskVoucher(ballot, self.next_ask));

@@ -318,8 +318,13 @@ impl Election {
         meter.note_message(0);
         meter.note_dispatch();
         let id = id.map(|it| it.answered_by(&request));
-        let terms =
-            Terms { deadline: None, ids: id.as_slice(), shard: self.metadata.shard, witness };
+        let terms = Terms {
+            deadline: None,
+            ids: id.as_slice(),
+            shard: self.metadata.shard,
+            witness,
+            confirmation: &Default::default(),
+        };
         let answer = Box::pin(api.kv(request.clone(), permit, quota, terms, &mut meter)).await;
         meter.end(crate::metering::outcome(&answer));
         if request.is_read_only() {

@@ -22,7 +22,7 @@ use crate::pool::Grant;
 use crate::quota::{CALL_WINDOW_BYTES, CLIENT_JSON_BYTES, ConnectionQuota};
 use crate::receipt::Pinger;
 use crate::rights::Caller;
-use crate::{Api, session, thread_share};
+use crate::{Api, session};
 
 pub struct Gateway {
     pub(super) connection: Arc<Connection>,
@@ -123,7 +123,7 @@ async fn serve(connection: Arc<Connection>, pipe: DuplexStream) -> anyhow::Resul
     let serving = async {
         while let Some((call, to)) = http.accept().await.transpose()? {
             if let Some(call) = connection.begin_call(call, to) {
-                tokio::spawn(thread_share::in_turns(connection.quota.client, call));
+                connection.start(call);
             }
         }
         Ok(())

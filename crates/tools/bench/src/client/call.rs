@@ -77,11 +77,10 @@ impl Connection {
             }
             response => response?.into_parts(),
         };
-        let mut body = BytesMut::new();
-        while receive(&mut download, &mut body).await? {}
+        let body = receive_all(&mut download).await?;
         let trailers = download.trailers().await?.unwrap_or(head.headers);
         match Status::from_header_map(&trailers) {
-            Some(status) if status.code() == Code::Ok => unframe(body.freeze()),
+            Some(status) if status.code() == Code::Ok => unframe(body),
             Some(status) => Err(Error::Status(status)),
             None => Err(Error::Status(Status::unknown("no gRPC status"))),
         }
@@ -156,16 +155,34 @@ impl Responses {
     }
 }
 
+/// A body that comes in one chunk is not copied.
+async fn receive_all(download: &mut RecvStream) -> Result<Bytes, Error> {
+    let first = next_chunk(download).await?.unwrap_or_default();
+    let Some(second) = next_chunk(download).await? else { return Ok(first) };
+    let mut body = BytesMut::new();
+    append(&mut body, first);
+    append(&mut body, second);
+    while receive(download, &mut body).await? {}
+    Ok(body.freeze())
+}
+
 /// Appends the next chunk to `body`, unless that was all.
 async fn receive(download: &mut RecvStream, body: &mut BytesMut) -> Result<bool, Error> {
-    let Some(chunk) = download.data().await.transpose()? else { return Ok(false) };
+    Ok(next_chunk(download).await?.map(|chunk| append(body, chunk)).is_some())
+}
+
+async fn next_chunk(download: &mut RecvStream) -> Result<Option<Bytes>, Error> {
+    let Some(chunk) = download.data().await.transpose()? else { return Ok(None) };
     download.flow_control().release_capacity(chunk.len())?;
+    Ok(Some(chunk))
+}
+
+fn append(body: &mut BytesMut, chunk: Bytes) {
     if body.is_empty() {
         // Growing by steps would copy a large answer twice over.
         body.reserve(frame_bytes(&chunk).unwrap_or(0).min(RESERVED_BYTES_MAX));
     }
     body.put(chunk);
-    Ok(true)
 }
 
 /// The length of the frame that begins with these bytes.

@@ -50,3 +50,5 @@
 - [before-the-turns](../before-the-turns.md): a write's cost by thread before the redesign.
 - [the-ordered-thread](../the-ordered-thread.md): what a value plane could save, builds and allocator settings beside it, and an acceptor whose cleaning takes half its disk.
 - [the-first-step-of-growth](../the-first-step-of-growth.md): writes, reads and a dead standby beside 0.3.0, where the time now goes, and what stands in the way.
+- [the-tail-of-a-write](../the-tail-of-a-write.md): fourteen stamps on each write, the executor's stalls, and five wrong guesses.
+- [profile-guided-builds](../profile-guided-builds.md): an eighth less CPU from the compiler, and why it is a script.

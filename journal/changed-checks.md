@@ -252,3 +252,31 @@ These were changed after that check. A second one read them, and judged each to 
 - The runbook's test waits until an acceptor has stored the first configuration. It had killed all keepers a tenth of a second after the log began.
 - The fuzz target of frames drops its first decoder before it runs the second. The bound on memory is unchanged.
 - Tests of cold storage make the bucket's folder before the cluster, so that it is removed after the nodes have ended.
+
+## Since f7337536
+
+An independent check compared the changed tests, oracles, mutants and promises at e79236ab with those of f7337536. It read them, and ran no test.
+No test or mutant is gone, and each mutant's patterns match exactly once. No limit, timeout or count of seeds in an existing test was loosened.
+
+| change | verdict |
+|---|---|
+| P2 gains an exception: a client with `stale_reads` may get a stale `serializable` range in an outage. | **Narrower,** on purpose, and only for such a client. **Open:** L22 in [the whole list](../verify/promises/PROMISES.md) still says that such a read fails without a leader, and L1 names only the exception of L8. |
+| S23 said that the monitor port shows no client's name. It now says no key or value. | **Narrower.** A keeper's port, which asks for no certificate, now shows the names. The changelog and the threat model say so. The test is unchanged, and looked only for a key and a value. |
+| Cleaning drops a row without a mark, and no longer looks it up. | **One safeguard is weaker,** as [its entry](passes-over-headers.md) says. The new `a_scan_that_differs_from_the_totals_drops_no_row` has the index miss a write of another size. The totals cannot show a missed write of the same size. |
+| The tests in `backup/cold_test.go` give the keepers cold storage too. A keeper's bounds are three times an acceptor's. | As strict for acceptors, whose bounds are the same, and with more kills. But they no longer run a cluster in which only acceptors have cold storage. |
+| A keeper's `cold_storage` is no longer refused. The test now refuses a keeper's bucket at a provider. | Just: that feature exists. |
+| `a_large_merge_reports_its_progress` merges eight runs, not four. | As strict. Large runs now merge at a ratio of 7, and the count of steps is still exact. |
+| `erasure_mix` has ten watchers, which share a history. | Stricter. Each of the five paces runs both with and without the recent changes. |
+| The power cuts of `values` gain seeds with cached files. Those of the journal append a batch's values at once. | Stricter. The old seeds remain. |
+| The golden keeper messages gain `Watched`, and lose a sample at the end. | As strict. That sample was a repeat. |
+| Four mutants follow their code. That of a refill without room now also removes the limit for cold storage. | As strict, as long as its test catches it by the first limit. The second has no mutant of its own. |
+| The bench sends a request again if it was not begun. | As strict. The checker still requires that such a try had no effect. |
+| The stories of stalls, the test of keepalives and that of resumed watches gain assertions or cases. `FilesHolding` also searches buckets. | Stricter. |
+
+Of the new tests, it read the Go scenarios and most of those in `store`, `records` and the simulator. Each of those asserts something.
+
+| new test | remark |
+|---|---|
+| `SlowRequestsGetAFewLinesWithNoKeyOrValue` | **It can fail by chance.** It refuses `ada` anywhere in the log, which has the cluster's random id in 16 hexadecimal digits. About one id in 300 has those letters. It should look for `patient/ada`. |
+| `capped_leaders_under_many_loads` | It is ignored, and expects its last seed to fail. So it pins [an open fault](slow-keepers-and-their-clients.md), and the suite runs only four light loads. |
+| `EachGetOfABurstGetsItsOwnLatestRecord` | No write runs beside its gets, so it would not notice a confirmation that began too early. That is left to the recorded histories. |

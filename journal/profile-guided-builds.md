@@ -12,7 +12,7 @@ A quiet 32-core VM, folders in memory, the `larkspur` delays, 40,000 writes/s ov
 
 The profile gains 13%, and a quarter on `clients`. It gains nothing on `links` or on the threads that write files, whose time is the kernel's and the ciphers'.
 
-That profile was of the very load that was timed. `scripts/optimized-build` trains on eight loads, since code that no load reaches is built for size. Zipf overwrites are still one of them.
+That profile was of the very load that was timed. `scripts/optimized-build` trains on eight loads, since code that no load reaches is built for size. Zipf overwrites are still one of them. [Its gain](the-second-step-of-growth.md) was no smaller.
 
 ## Why it is a script, and not the default
 

@@ -116,7 +116,17 @@ def text(runs: list[Run]) -> str:
     return f"""\
 # Performance
 
-`scripts/performance` made this page from [every run](performance/runs.txt). **The runs with every folder in memory are of {memory_commit}, and all others of {commit}.** Later changes are not in them.
+## Latency against load
+
+![Writes' p99 against the load, for 0.4.0, its optimized build, 0.3.0 and etcd](performance/curve.svg)
+
+All ten nodes and the clients share one 32-core VM, with every folder in memory, TLS and the `larkspur` delays. The load is Zipf overwrites of 200,000 records of 8 KiB, for 4 s at each rate, and every answer is checked.
+The [optimized build](installing.md#for-the-most-speed) was trained on this load among others, and made its own load. etcd has five members, no delays and no TLS.
+`scripts/curve` measures and draws it, and [its runs](performance/curve.txt) also give the medians and the CPU.
+
+## How the other figures were measured
+
+`scripts/performance` made the tables below from [every run](performance/runs.txt). **They predate 0.4.0: the runs with every folder in memory are of {memory_commit}, and all others of {commit}.**
 `scripts/measure` tries one load, and `scripts/cost` says where its time goes.
 [The journal](../journal/other-traffic.md) says what limits each load, and has runs on other VMs. Figures that involve the disk differ widely between VMs and between runs.
 

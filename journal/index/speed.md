@@ -52,3 +52,4 @@
 - [the-first-step-of-growth](../the-first-step-of-growth.md): writes, reads and a dead standby beside 0.3.0, where the time now goes, and what stands in the way.
 - [the-tail-of-a-write](../the-tail-of-a-write.md): fourteen stamps on each write, the executor's stalls, and five wrong guesses.
 - [profile-guided-builds](../profile-guided-builds.md): an eighth less CPU from the compiler, and why it is a script.
+- [the-second-step-of-growth](../the-second-step-of-growth.md): 50,000 and 60,000 writes a second within 50 ms, three reads a write, and what each redesign gave.

@@ -46,7 +46,7 @@ func TestSlowRequestsGetAFewLinesWithNoKeyOrValue(t *testing.T) {
 	log, err := os.ReadFile(keeper.Log())
 	must(t, err)
 	lines := regexp.MustCompile(`slow request client="client" method="put".* request_bytes=1016 .* shard_ms=(\d+) `).FindAllSubmatch(log, -1)
-	if len(lines) == 0 || len(lines) > 2*int(time.Since(began).Seconds()+2) || regexp.MustCompile("ada|penicillin").Match(log) {
+	if len(lines) == 0 || len(lines) > 2*int(time.Since(began).Seconds()+2) || regexp.MustCompile("patient/ada|penicillin").Match(log) {
 		t.Fatalf("the log has %d such lines:\n%s", len(lines), log)
 	}
 	if !slices.ContainsFunc(lines, func(line [][]byte) bool { waited, _ := strconv.Atoi(string(line[1])); return waited >= 250 }) {

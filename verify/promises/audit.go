@@ -21,9 +21,9 @@ import (
 )
 
 type auditLine struct {
-	Key, Method, Outcome, Keeper, Client, User string
-	Revision                                   int64
-	Time                                       time.Time
+	Key, Method, Action, Outcome, Keeper, Client, User string
+	Revision                                           int64
+	Time                                               time.Time
 }
 
 func (r *run) trail(flags ...string) (lines []auditLine) {
@@ -133,6 +133,7 @@ func auditedThroughCrashes(r *run) {
 
 	byUser, lives := map[string][]auditLine{}, map[string][]auditLine{}
 	for _, line := range r.trail() {
+		line.Action = ""
 		if byUser[line.User] = append(byUser[line.User], line); strings.HasPrefix(line.Method, "Keeper") {
 			lives[line.Keeper] = append(lives[line.Keeper], line)
 		}

@@ -43,6 +43,7 @@
 - [promise-check-10](../promise-check-10.md): backups, erasure and the audit trail join the campaign, and the last runs before 0.2.0.
 - [promise-check-11](../promise-check-11.md): a test that starved its own relays, a replacement as strict, and large writes that could starve.
 - [promise-check-12](../promise-check-12.md): reads that keepers confirm, cold storage and the upgrade to protocol 14 under faults, and two stalls.
+- [independent-check-of-turns-and-cold-keepers](../independent-check-of-turns-and-cold-keepers.md): gets in turns, stale reads, the audit feed, shared watches, passes and cold keepers under faults.
 - [mutants-at-3a2db216](../mutants-at-3a2db216.md): the half of the mutants that ran, and sixteen that are undecided.
 - [the-last-long-runs](../the-last-long-runs.md): the campaign, seeds and mutants, and what was not run.
 - [second-look-at-the-follow-ups](../second-look-at-the-follow-ups.md): an independent reading of the fixes that the first attempts to break them led to.

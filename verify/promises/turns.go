@@ -73,9 +73,10 @@ func trailed(script func(*run)) func(*run) {
 		r.afterwards = append(r.afterwards, func() {
 			stop()
 			trail := r.trail("--prefix", "k/")
+			// Every keeper has stored its calls by now, and the feed is five seconds behind.
 			follow(8)
-			for i := 0; i < 8 && len(feeds[len(feeds)-1]) > 0; i++ {
-				follow(4)
+			for i := 0; i < 8 && (len(feeds[len(feeds)-1]) > 0 || bytes.Count(slices.Concat(feeds...), []byte("\n")) < len(trail)); i++ {
+				follow(6)
 			}
 			var fed []auditLine
 			for text := range bytes.Lines(slices.Concat(feeds...)) {

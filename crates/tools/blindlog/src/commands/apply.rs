@@ -44,5 +44,11 @@ pub async fn run(args: Args) -> Result<()> {
         return Ok(());
     }
     editor.commit(editor.draft()?).await?;
-    editor.await_rights().await
+    editor.await_rights().await?;
+    // A keeper that has just come back may have caught up only since the commit, which kept the note for it.
+    if committed.stale_readers().former && editor.cluster().stale_readers().former {
+        editor.commit(editor.draft()?).await?;
+        editor.await_rights().await?;
+    }
+    Ok(())
 }

@@ -61,8 +61,9 @@ def of_machine(data: Path) -> Counts:
     with contextlib.suppress(OSError):
         disk = [int(it) for it in Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()]
         counts |= {"disk read": disk[2] // 2, "disk written": disk[6] // 2, "disk busy": disk[9]}
-    # The busiest interface, since a tunnel's bytes pass through two.
-    interfaces = [line.partition(":")[2].split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
+    # The busiest interface, since a tunnel's bytes pass through two. What it receives may also be sent over loopback.
+    lines = [line.partition(":") for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
+    interfaces = [numbers.split() for name, _, numbers in lines if name.strip() != "lo"]
     return counts | {name: max(int(it[at]) for it in interfaces) >> 10 for name, at in [("received", 0), ("sent", 8)]}
 
 

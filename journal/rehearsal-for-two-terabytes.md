@@ -14,7 +14,7 @@ Only separate machines can answer these, since 110 shards [did not serve on one]
 2. **Yes.** 5.0 GB of 25.7 were free after the load, and 1.7 GB at the least seen after ten minutes of overwrites. No put was refused for space.
 3. **Probably, at about 610 core-hours,** which leaves nine minutes to spare. That has no time for replacing machines, which was not rehearsed.
 
-No answer was wrong, and no write was found lost. After the faults, 5.1 and 6.0 million records were read back, and both counts were exact.
+No answer was wrong, and no write was found lost. After the ten minutes with faults on 3 shards, 5.1 million records were read back, and after the faults on 24, 6.0 million. Every count was exact.
 
 ## The machines
 

@@ -29,9 +29,14 @@ In a throwaway copy we doubled lines of the trail, dropped events of watches, an
 - The first `peak` waited for `status` to call an overloaded cluster whole, beside three other clusters. It now goes on once every keeper serves.
 - One `cold-buckets` could not put a bucket back, because a keeper that was wiped meanwhile had made the missing folder again. A node with no cold files does that on purpose. The script now allows for it, and the same seed passed.
 
+## At 40,000 writes a second
+
+`peak` with seed 2 ran once more, on d6a91b30 and all 32 cores, with 16 faults in 150 s. It saved 39,676 writes a second beside 19,678 reads. All 22 promises that it checks held, and no answer was wrong.
+The longest gap between acknowledged writes was 0.8 s. Of the load's requests, 42,633 lost their connection, 4,802 were refused and 3 timed out.
+
 ## Not covered
 
-- 40,000 writes a second. `./promise-check -only peak -seed 2` offers that, without the `larkspur` delays. Its own clients, whose whole record is checked, send about 700 calls a second beside `bench`.
+- That rate with the `larkspur` delays, or with cuts. The check's own clients, whose whole record is checked, send about 700 calls a second beside `bench`.
 - S3, a bucket that hangs, stores above 1 GB, and whether erased bytes leave disks and buckets.
 - Whether deletes are in the trail once, and whether reads are after a power cut.
 - What providers can learn from shares. Only disks, buckets, logs and packets were searched for plain text.
